@@ -69,7 +69,7 @@ type StepFlags struct {
 	IsShortcut bool `cbor:"-"`
 	// NeedsEndorsement says that the step is undecided, and lacks a valid Endorsement.
 	NeedsEndorsement bool `cbor:"-"`
-	// NeedsConversion says that the log must first have the pages of ListMissingNamePages.
+	// NeedsConversion says that the log must first have the pages of format1.Group.ListMissingPages.
 	NeedsConversion bool `cbor:"-"`
 }
 

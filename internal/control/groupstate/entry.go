@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format1"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -37,8 +38,8 @@ type Command struct {
 	// RecoversKeys limits Topology to its key recovery for the present roster.
 	RecoversKeys bool `cbor:"71,keyasint,omitempty"`
 	// GroupStart is the number of an added group that may have keys from now on.
-	GroupStart *uint16           `cbor:"90,keyasint,omitempty"`
-	NamePage   *EndorsedNamePage `cbor:"170,keyasint,omitempty"`
+	GroupStart *uint16               `cbor:"90,keyasint,omitempty"`
+	NamePage   *format1.EndorsedPage `cbor:"170,keyasint,omitempty"`
 	// Candidate is an approved topology that awaits the root's certificate.
 	Candidate []byte `cbor:"220,keyasint,omitempty"`
 }

@@ -11,14 +11,8 @@ import (
 // shortcutKind separates the records with which a home group points straight at the group of a name's keys.
 type shortcutKind string
 
-const (
-	// routeShortcut replaces a route through a third group.
-	routeShortcut shortcutKind = "route"
-	// format1Shortcut is for a request ID that got its keys in log format 1, whose client chose the group.
-	format1Shortcut shortcutKind = "format-1"
-	// formerHomeShortcut is for a name that got its keys under another number of home groups.
-	formerHomeShortcut shortcutKind = "former-home"
-)
+// routeShortcut replaces a route through a third group. Package format1 has the other kinds.
+const routeShortcut shortcutKind = "route"
 
 // getKey returns the key of the shortcut to the placement whose key is keysKey.
 func (kind shortcutKind) getKey(keysKey RequestKey) RequestKey {
@@ -26,25 +20,24 @@ func (kind shortcutKind) getKey(keysKey RequestKey) RequestKey {
 	return RequestKey(digest[:])
 }
 
-func (s *State) newShortcut(keysKey RequestKey, group uint16) *Placement {
-	return &Placement{Outcome: Outcome{BodyDigest: keysKey, Index: s.Index}, NextGroup: group, IsShortcut: true}
+func (s *State) findShortcut(kind shortcutKind, keysKey RequestKey) *Placement {
+	return s.Placements.Find(kind.getKey(keysKey))
 }
 
-// findFirstStep returns the home group's decision on a name, or nil. Keys of format 1 prevail over
-// the steps that it has recorded, and those prevail over keys under another number of home groups.
+func (s *State) setShortcut(kind shortcutKind, keysKey RequestKey, group uint16) {
+	s.SetPlacement(kind.getKey(keysKey), &Placement{Outcome: Outcome{BodyDigest: keysKey, Index: s.Index}, NextGroup: group, IsShortcut: true})
+}
+
+// findFirstStep returns the home group's decision on a name, or nil.
 func (s *State) findFirstStep(name *auth.Request, batchIndex uint32) *Placement {
 	recorded, keysKey := s.locateRecordedStep(name, batchIndex, 0)
-	if s.convertsNames() {
-		if shortcut := s.findFormat1Shortcut(name, keysKey); shortcut != nil {
-			return shortcut
-		} else if recorded == nil {
-			return s.Placements.Find(formerHomeShortcut.getKey(keysKey))
-		}
+	if kind := s.GetFormat1Group().SelectShortcut(name, keysKey, recorded != nil); kind != "" {
+		return s.findShortcut(shortcutKind(kind), keysKey)
 	}
 	if recorded == nil || recorded.hasKeys() || name.StepOptions.SkipsShortcut {
 		return recorded
 	}
-	return cmp.Or(s.Placements.Find(routeShortcut.getKey(keysKey)), recorded)
+	return cmp.Or(s.findShortcut(routeShortcut, keysKey), recorded)
 }
 
 // findShortcutDecision returns nil if the route of the request's name has yet to get a shortcut.
@@ -66,5 +59,5 @@ func (s *State) prepareShortcut(request *auth.Request) (func(), error) {
 		return nil, errors.New("shortcut: the step is not the first of one name that this group has passed on")
 	}
 	keysKey := getPlacementKey(names[0], route.BatchIndex, finalStep)
-	return func() { s.SetPlacement(routeShortcut.getKey(keysKey), s.newShortcut(keysKey, route.NextGroup)) }, nil
+	return func() { s.setShortcut(routeShortcut, keysKey, route.NextGroup) }, nil
 }

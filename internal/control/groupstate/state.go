@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format1"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -182,8 +183,8 @@ type State struct {
 	// StartedGroups lists, in the root, the added groups that may have keys.
 	StartedGroups []uint16 `cbor:"91,keyasint,omitempty"`
 	// Format1IDs holds, in ascending order, the request IDs that got keys here in log format 1. Only the conversion sets it.
-	Format1IDs     []auth.IDHash  `cbor:"170,keyasint,omitempty"`
-	NameConversion NameConversion `cbor:"171,keyasint,omitzero"`
+	Format1IDs     []auth.IDHash      `cbor:"170,keyasint,omitempty"`
+	NameConversion format1.Conversion `cbor:"171,keyasint,omitzero"`
 	// Checkpoints ascends by Index from the result of GetRetainedCheckpoint. It is empty until an entry changes the checkpoint.
 	Checkpoints []LoggedCheckpoint `cbor:"130,keyasint,omitempty"`
 	// SessionAnchor is that of the last recovery order, which may have undone any revocation of sessions.

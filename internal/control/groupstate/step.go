@@ -49,12 +49,13 @@ func (s *State) findStepDecision(request *auth.Request) *Decision {
 		if converted := s.convertFormat1Digest(name, placement); converted != nil {
 			placement, isFormat1 = converted, true
 		}
-		switch {
-		case placement == nil:
+		if placement == nil {
 			isOpen = true
 			continue
-		case placement.NextGroup == ambiguousGroup:
-			return &Decision{Index: placement.Outcome.Index, Err: s.newAmbiguityConflict(name)}
+		}
+		switch ambiguity := s.GetFormat1Group().CheckAmbiguity(name, placement.NextGroup); {
+		case ambiguity != nil:
+			return &Decision{Index: placement.Outcome.Index, Err: ambiguity}
 		case !placement.hasKeys():
 			return &Decision{Index: placement.Outcome.Index, Outcome: &placement.Outcome, NextGroup: placement.NextGroup, Flags: StepFlags{IsShortcut: placement.IsShortcut}}
 		case s.isUnrelatedID(request, name, placement):

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"regexp"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -98,29 +97,6 @@ func (r *Request) WithRoute(route Route) *Request {
 func (r *Request) CountBatchKeys(batchIndex, batchSize uint32) int {
 	return int(min(uint64(batchSize), uint64(r.Count)-min(uint64(r.Count), uint64(batchIndex)*uint64(batchSize))))
 }
-
-// BuildFormat1Batch returns the body with which a client of log format 1 asked a group for a batch of r.
-func (r *Request) BuildFormat1Batch(batchIndex uint32, group uint16, count int) *Request {
-	batch := &Request{Operation: CreateKey, Group: group, Scheme: r.Scheme, Count: uint32(count), Owner: r.Owner, CredentialID: r.CredentialID, RequestID: r.RequestID}
-	batch.Namespace = r.GetNamespace() // That format had only the default one, so no other matches.
-	if batchIndex > 0 {
-		batch.RequestID = fmt.Sprintf("%s#%d", r.RequestID, batchIndex)
-	}
-	return batch
-}
-
-// BuildFormat1Query returns an unsigned query for the request ID under which a client of log format 1 sent
-// the batch batchIndex of r. For batch 0 it removes the suffix of a later batch, if r's request ID has one.
-func (r *Request) BuildFormat1Query(batchIndex uint32) *Request {
-	query := r.BuildFormat1Batch(batchIndex, r.Group, 1)
-	query.HasGroup, query.ExpiresAtMS, query.StepOptions.IsQuery = r.HasGroup, r.ExpiresAtMS, true
-	if match := format1BatchPattern.FindStringSubmatch(r.RequestID); batchIndex == 0 && match != nil {
-		query.RequestID = match[1]
-	}
-	return query
-}
-
-var format1BatchPattern = regexp.MustCompile(`^(.+)#[1-9][0-9]*$`)
 
 func (r *Request) validateBatches() error {
 	switch {

@@ -36,7 +36,7 @@ type StepOptions struct {
 	HasLegacyLabel bool `cbor:"5,keyasint,omitempty"`
 	// IsNextGroupFull has a creation that names Route.NextGroup rejected before its name passes there.
 	IsNextGroupFull bool `cbor:"6,keyasint,omitempty"`
-	// IsFormat1Batch makes a query between nodes concern the result of BuildFormat1Query. No log decides it.
+	// IsFormat1Batch makes a query between nodes concern the result of format1.BuildQuery. No log decides it.
 	IsFormat1Batch bool `cbor:"7,keyasint,omitempty"`
 	// IsShortcut has the home group record that the name's keys are in Route.NextGroup.
 	IsShortcut bool `cbor:"170,keyasint,omitempty"`

@@ -22,7 +22,7 @@ const (
 // collectStepEndorsement has 4 members of this group follow the routes of a step.
 func (s *Service) collectStepEndorsement(ctx context.Context, step *auth.Request) (*roster.Signatures, error) {
 	message, digest := encodeStep(step, step.GetRoute()), groupstate.DigestStep(s.getScope(), step)
-	_, signatures, err := fetchAttested(ctx, s, routing.Call[routing.Vote[struct{}]]{
+	_, signatures, err := routing.FetchAttested(ctx, s.config.Router, routing.Call[routing.Vote[struct{}]]{
 		Group: s.config.Group, NeedsOtherGroups: true, InitialWidth: seat.Threshold,
 		Send: func(ctx context.Context, node *routing.Node) (routing.Vote[struct{}], error) {
 			response, err := node.Placement.EndorseStep(ctx, message)

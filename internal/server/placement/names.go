@@ -37,7 +37,7 @@ func (s *Service) joinRoutes(ctx context.Context, request *auth.Request, first a
 			}
 		}
 		if id.flags.IsFormat1 {
-			if err := s.checkFormat1Suffix(ctx, request); err != nil {
+			if err := s.newFormat1Creation(ctx, request).CheckSuffix(); err != nil {
 				return nil, err
 			}
 		}

@@ -15,8 +15,8 @@ import (
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/pagetransfer"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -33,18 +33,13 @@ const (
 
 // Backend is the node's member. Its methods are called concurrently.
 type Backend interface {
-	// GetTopology returns the newest topology without blocking.
-	GetTopology() *topology.Signed
+	pagetransfer.Backend
 	// GetStatus returns a snapshot of the member without blocking.
 	GetStatus() member.Status
 	// Submit runs a change, or one step of a creation, through the group's log. The reply's Err is the error.
 	Submit(ctx context.Context, request *auth.Request) (member.Reply, error)
 	// SyncTopology is member.Member.SyncTopology.
 	SyncTopology(ctx context.Context) (topology.Receipt, error)
-	// ReadState calls read with the result of member.Member.GetState, which it must not keep or modify.
-	ReadState(ctx context.Context, read func(*groupstate.State) error) error
-	// ProposeCommand is member.Member.ProposeCommand.
-	ProposeCommand(ctx context.Context, command *groupstate.Command) error
 }
 
 // Config holds everything that a Service uses.
@@ -63,6 +58,7 @@ type Config struct {
 
 // Service is the placement of one node. It is safe for concurrent use.
 type Service struct {
+	*pagetransfer.Service
 	config Config
 	// capacities holds nil for a group whose last query failed.
 	capacities cache[uint16, *dilmunv1.GetCapacityResponse]
@@ -70,10 +66,6 @@ type Service struct {
 	quorums cache[uint16, *dilmunv1.GetCapacityResponse]
 	// announcements has an entry for this group once its start is recorded.
 	announcements cache[uint16, *struct{}]
-	// namePages holds this group's pages by the ID of the first.
-	namePages cache[groupstate.NamePageID, []groupstate.NamePage]
-	// conversion lets concurrent calls share one run of convertNames.
-	conversion cache[struct{}, struct{}]
 }
 
 func (s *Service) getScope() roster.Scope {
@@ -81,7 +73,10 @@ func (s *Service) getScope() roster.Scope {
 }
 
 // New returns a service that is ready to handle requests.
-func New(config Config) *Service { return &Service{config: config} }
+func New(config Config) *Service {
+	transfer := pagetransfer.New(pagetransfer.Config{Group: config.Group, Backend: config.Backend, Router: config.Router, Attest: config.Attest, Logger: config.Logger})
+	return &Service{Service: transfer, config: config}
+}
 
 // CreateKeys answers an authenticated creation. If isDirect is set, the client asks the
 // members of a group itself, so it gets only the number of any other group that holds the keys.
@@ -111,7 +106,7 @@ func (s *Service) CreateKeys(ctx context.Context, request *auth.Request, isDirec
 	first := auth.Route{Group: home, BatchSize: cmp.Or(request.BatchSize, request.Count)}
 	last, err := findKeys(ctx, request, first, isDirect)
 	if err == nil && last.flags.IsFormat1 && request.Label == "" {
-		findKeys, err = s.findFormat1Batch, s.checkFormat1Creation(ctx, request, last.route.BatchSize)
+		findKeys, err = s.findFormat1Batch, s.newFormat1Creation(ctx, request).CheckRepetition(last.route.BatchSize)
 	}
 	if err != nil {
 		return nil, err
@@ -155,10 +150,6 @@ func checkGroup(request *auth.Request, group uint16, isBound bool) error {
 		return apierror.New(apierror.Redirected, "request ID %q has keys in group %d; repeat the request there", request.RequestID, group)
 	}
 	return nil
-}
-
-func newConflict(format string, args ...any) error {
-	return apierror.New(apierror.Conflict, format, args...).WithOutcome(apierror.OutcomeRejected)
 }
 
 // followRoute returns the decision of the group that holds the keys of a batch.

@@ -8,9 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
-
-	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
 const (
@@ -19,19 +16,6 @@ const (
 	// noExpiry is the maxAge of a cached value that never changes.
 	noExpiry = time.Duration(math.MaxInt64)
 )
-
-// fetchAttested returns the answer that 4 members of a group attest, and their signatures.
-func fetchAttested[Answer any](ctx context.Context, s *Service, call routing.Call[routing.Vote[Answer]]) (confirmed Answer, signatures *roster.Signatures, err error) {
-	var tally routing.Tally[Answer]
-	call.IsWrite, call.QuorumTimeout = true, routing.ComputeQuorumTimeout(ctx)
-	tally.RequireAgreement(s.config.Router, &call)
-	_, err = routing.Run(ctx, s.config.Router, call)
-	signatures = new(roster.Signatures)
-	for i := range tally.Agreeing.All() {
-		confirmed, signatures[i] = tally.Votes[i].Answer, tally.Votes[i].Attestation.GetSignature()
-	}
-	return confirmed, signatures, err
-}
 
 // cache holds the last successful result of a load for each key. Concurrent callers share one load.
 type cache[Key comparable, Value any] struct {

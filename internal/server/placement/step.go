@@ -112,7 +112,7 @@ func (s *Service) submitStep(ctx context.Context, step *auth.Request) (member.Re
 		switch {
 		case err != nil:
 		case reply.Flags.NeedsConversion:
-			err = s.convertNames(ctx)
+			err = s.ConvertNames(ctx)
 		case reply.Flags.NeedsEndorsement:
 			step = new(*step)
 			step.Endorsement, err = s.collectStepEndorsement(ctx, step)
@@ -206,7 +206,7 @@ func (s *Service) fetchDecision(ctx context.Context, request *auth.Request, rout
 		vote.Digest = s.digestDecision(request, route, vote.Answer)
 		return vote, err
 	}
-	result, _, err := fetchAttested(ctx, s, routing.Call[routing.Vote[*decision]]{Group: route.Group, IsSheddable: route.IsRoot(), NeedsOtherGroups: route.Step > 0 && !request.StepOptions.IsQuery, Send: send})
+	result, _, err := routing.FetchAttested(ctx, s.config.Router, routing.Call[routing.Vote[*decision]]{Group: route.Group, IsSheddable: route.IsRoot(), NeedsOtherGroups: route.Step > 0 && !request.StepOptions.IsQuery, Send: send})
 	if err != nil {
 		return nil, apierror.SetOutcome(err, apierror.OutcomeUnknown)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format1"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -95,7 +96,7 @@ func (p *Placement) checkRequest(request *auth.Request) *apierror.Error {
 
 func (s *State) findFormat1Decision(request *auth.Request) *Decision {
 	route := request.GetRoute()
-	batch := request.BuildFormat1Batch(route.BatchIndex, s.Scope.Group, request.CountBatchKeys(route.BatchIndex, route.BatchSize))
+	batch := format1.BuildBatch(request, route.BatchIndex, s.Scope.Group, request.CountBatchKeys(route.BatchIndex, route.BatchSize))
 	if outcome := s.Outcomes[GetRequestKey(batch)]; outcome != nil && outcome.MatchesRequest(batch) && len(outcome.Slots) > 0 {
 		return &Decision{Index: outcome.Index, Outcome: outcome, BatchSize: route.BatchSize}
 	}
@@ -235,7 +236,7 @@ type Format1Creation struct {
 	KeyCount   int
 }
 
-// MatchesRequest reports whether batch, a result of BuildFormat1Batch, has the body of the creation.
+// MatchesRequest reports whether batch, a result of format1.BuildBatch, has the body of the creation.
 func (c Format1Creation) MatchesRequest(batch *auth.Request) bool {
 	return c.BodyDigest == getBodyDigest(batch)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format1"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -45,7 +46,7 @@ func (s *State) findLabelLink(request *auth.Request) (labelLink, error) {
 	if outcome := s.Outcomes[GetRequestKey(unlabelled)]; outcome != nil && outcome.isFormat1Creation() {
 		source = &Placement{Outcome: Outcome{BodyDigest: digestParameters(request), Slots: outcome.Slots}, BatchSize: 1, NextGroup: s.Scope.Group}
 		matches = func(creation *auth.Request) bool {
-			return outcome.MatchesRequest(creation.BuildFormat1Batch(0, s.Scope.Group, 1))
+			return outcome.MatchesRequest(format1.BuildBatch(creation, 0, s.Scope.Group, 1))
 		}
 	}
 	if source != nil {

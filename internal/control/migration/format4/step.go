@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format1"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -51,7 +52,7 @@ func (s *State) findNamePlacement(name *auth.Request) *Placement {
 // convertFormat1Digest returns placement, or a copy with the result of digestParameters if it is an imported creation of format 1 that name repeats.
 // An import keeps the digest of that format, because the state lacks the first owner.
 func (s *State) convertFormat1Digest(name *auth.Request, placement *Placement) *Placement {
-	if placement == nil || name.Label != "" || !placement.Outcome.MatchesRequest(name.BuildFormat1Batch(0, s.Scope.Group, int(name.Count))) {
+	if placement == nil || name.Label != "" || !placement.Outcome.MatchesRequest(format1.BuildBatch(name, 0, s.Scope.Group, int(name.Count))) {
 		return placement
 	}
 	converted := *placement
