@@ -13,6 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format1"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -90,8 +91,8 @@ func TestHomeDecidesNoNameBeforeItHasEveryPage(t *testing.T) {
 	c.sdk = c.logTopology(clearGenerations)
 	c.setGroupNetwork(1, apitest.Refusing)
 	require.NotEmpty(t, c.logs[0].proposeCommand(&groupstate.Command{Request: signCreation(auth.Request{RequestID: requestID})}))
-	for _, id := range c.logs[0].State.ListMissingNamePages() {
-		forged := groupstate.EndorsedNamePage{Page: groupstate.NamePage{ID: id}}
+	for _, id := range c.logs[0].State.GetFormat1Group().ListMissingPages() {
+		forged := format1.EndorsedPage{Page: format1.Page{ID: id}}
 		for i := range seat.Threshold - 1 {
 			forged.Endorsement[i] = c.logs[0].Members[i].SignAsMember(forged.Page.ComputeDigest(c.logs[0].State.Scope))
 		}
@@ -124,7 +125,7 @@ func TestHomeGroupFindsFormat1CreationsOnEveryPageThatThreeMembersHide(t *testin
 		}
 	})
 	// The last page is empty.
-	requestIDs := make([]string, 2*groupstate.NamePageSize)
+	requestIDs := make([]string, 2*format1.PageSize)
 	for i := range requestIDs {
 		requestIDs[i] = c.findName(fmt.Sprint("user-", i), 0)
 	}
@@ -134,7 +135,7 @@ func TestHomeGroupFindsFormat1CreationsOnEveryPageThatThreeMembersHide(t *testin
 	})
 	expected := c.createInFormat1(1, 1, requestIDs...)
 	c.sdk = c.logTopology(clearGenerations)
-	for _, index := range []int{0, groupstate.NamePageSize - 1, groupstate.NamePageSize, len(requestIDs) - 1} {
+	for _, index := range []int{0, format1.PageSize - 1, format1.PageSize, len(requestIDs) - 1} {
 		require.Equal(t, expected[index], c.requireKeyID(client.CreateOptions{RequestID: requestIDs[index]}))
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format1"
 	"github.com/dilmun-keyvault/dilmun/internal/control/proposal"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -182,9 +183,9 @@ func TestLargestStepAndNamePageFitTheLeadersQueue(t *testing.T) {
 		StepOptions: auth.StepOptions{IDStep: auth.KeysStep, IsTentative: true, HasLegacyLabel: true, IsNextGroupFull: true},
 	}).WithRoute(auth.Route{Group: topology.MaxGroupCount, Step: auth.KeysStep, BatchSize: auth.MaxCreateCount, NextGroup: topology.MaxGroupCount})
 	step.CredentialID = identifier
-	page := groupstate.NamePage{Format1IDs: make([]auth.IDHash, groupstate.NamePageSize)}
-	require.True(t, proposal.FitsQueue(&groupstate.Command{NamePage: &groupstate.EndorsedNamePage{Page: page, Endorsement: endorsement}}))
-	// fetchAttested returns 4 signatures.
+	page := format1.Page{IDs: make([]auth.IDHash, format1.PageSize)}
+	require.True(t, proposal.FitsQueue(&groupstate.Command{NamePage: &format1.EndorsedPage{Page: page, Endorsement: endorsement}}))
+	// FetchAttested returns 4 signatures.
 	clear(endorsement[seat.Threshold:])
 	require.True(t, proposal.FitsQueue(&groupstate.Command{Request: step}))
 }

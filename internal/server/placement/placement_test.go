@@ -13,7 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format1"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -62,7 +62,7 @@ func TestPlacementServiceRefusesUnauthorizedAndMalformedCalls(t *testing.T) {
 	defer transport.CloseIdleConnections()
 	service := dilmunv1connect.NewPlacementServiceClient(&http.Client{Transport: transport}, "https://"+cluster.Nodes[0].Address)
 	for _, attestation := range []*dilmunv1.Attestation{nil, {Node: 1, Signature: make([]byte, 64)}, {Node: 1000}} {
-		_, err := service.GetNamePage(t.Context(), &dilmunv1.GetNamePageRequest{PageId: codec.Marshal(groupstate.NamePageID{}), Attestation: attestation})
+		_, err := service.GetNamePage(t.Context(), &dilmunv1.GetNamePageRequest{PageId: codec.Marshal(format1.PageID{}), Attestation: attestation})
 		require.Equal(t, apierror.Unauthenticated, apiwire.DecodeError(err).Code)
 	}
 	_, err := service.EndorseStep(t.Context(), &dilmunv1.DecideStepRequest{})
