@@ -104,7 +104,7 @@ func NewLabelNotFound(request *auth.Request) *apierror.Error {
 func (s *State) CountRequiredSlots(request *auth.Request) int {
 	route := request.GetRoute()
 	if request.Operation != auth.CreateKey || request.Import != nil || route.NextGroup != s.Scope.Group || s.topology == nil || request.StepOptions.IsShortcut ||
-		s.FindDecision(request) != nil || s.Authenticate(request, s.topology) != nil || s.checkStep(request) != nil {
+		request.ValidateBody() != nil || s.FindDecision(request) != nil || s.checkStep(request) != nil {
 		return 0
 	}
 	if _, source := s.splitOpenNames(request); source != nil {

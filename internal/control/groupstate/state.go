@@ -199,8 +199,6 @@ type State struct {
 	topology                    *topology.Topology
 	loggedCache, candidateCache documentCache
 	effects                     Effects
-	// validSignatures holds the result of VerifyAhead. It changes no outcome.
-	validSignatures map[signatureCheck]bool
 	// verdicts is nil until VerifyRequests.
 	verdicts *verdictCache
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // recentCount is the least number of values that a recentValues keeps. It covers all requests that a group's members admit at once.
@@ -29,8 +28,8 @@ func (r *recentValues[Value]) addValue(key [32]byte, value Value) {
 	r.current[key] = value
 }
 
-// verdictCache lets a member verify each signature of a request once: at its admission, at the leader's check, or before its entry is applied.
-// A key hashes the whole input of a verification, public keys included, so the cache changes no outcome.
+// verdictCache lets a member verify the owners' signatures and the import of a request once: at its admission, at the leader's check, or before its entry is applied.
+// A key hashes the whole input of a verification, public keys included, so the cache changes no outcome. Package roster remembers the other signatures.
 type verdictCache struct {
 	mutex    sync.Mutex
 	verdicts recentValues[func() error]
@@ -50,16 +49,6 @@ func (c *verdictCache) verifyOnce(verify func() error, kind string, input ...any
 	}
 	c.mutex.Unlock()
 	return getVerdict()
-}
-
-// Authenticate is request.Authenticate, under any topology of the cluster.
-func (s *State) Authenticate(request *auth.Request, t *topology.Topology) error {
-	credential := t.FindCredential(request.CredentialID)
-	// The encoding of a request omits Node.
-	if credential == nil || request.Node != nil {
-		return request.Authenticate(t)
-	}
-	return s.verdicts.verifyOnce(func() error { return request.Authenticate(t) }, "credential", t.ClusterID, credential.PublicKey, request)
 }
 
 // VerifyRequests verifies the signatures of untrusted commands' requests in parallel, so that CheckCommand and ApplyEntry need not.

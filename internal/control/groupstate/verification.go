@@ -12,40 +12,29 @@ import (
 type signatureCheck struct {
 	key       roster.Key
 	digest    [32]byte
-	signature string
+	signature []byte
 }
 
 func (s *State) verifySeatSignature(members *roster.Roster, signer seat.Index, digest [32]byte, signature []byte) error {
-	if signer.IsValid() {
-		if key := members.Keys[signer]; s.validSignatures[signatureCheck{key, digest, string(signature)}] || key.Verify(digest, signature) {
-			return nil
-		}
+	if signer.IsValid() && members.Keys[signer].Verify(digest, signature) {
+		return nil
 	}
 	return fmt.Errorf("invalid signature of seat %d under roster version %d", signer, members.Version)
 }
 
 // VerifyAhead verifies in parallel the members' seals, reports and key origins in the entries that follow s.Index, so
-// that ApplyEntry need not. It discards the results of the previous call. It assumes
+// that roster.Key.Verify remembers them for ApplyEntry. It assumes
 // that each rotation is valid; where that is wrong, a signature is merely verified again under the right key.
 func (s *State) VerifyAhead(entries [][]byte) {
-	s.validSignatures = nil
 	checks := s.listSignatureChecks(entries)
-	if len(checks) == 0 {
-		return
-	}
-	results := make([]bool, len(checks))
-	processors.RunInParallel(len(checks), func(i int) { results[i] = checks[i].key.Verify(checks[i].digest, []byte(checks[i].signature)) })
-	s.validSignatures = make(map[signatureCheck]bool, len(checks))
-	for i, check := range checks {
-		s.validSignatures[check] = results[i]
-	}
+	processors.RunInParallel(len(checks), func(i int) { checks[i].key.Verify(checks[i].digest, checks[i].signature) })
 }
 
 func (s *State) listSignatureChecks(entries [][]byte) (checks []signatureCheck) {
 	keys := s.Roster.Keys
 	addCheck := func(signer seat.Index, digest [32]byte, signature []byte) {
 		if signer.IsValid() {
-			checks = append(checks, signatureCheck{keys[signer], digest, string(signature)})
+			checks = append(checks, signatureCheck{keys[signer], digest, signature})
 		}
 	}
 	for _, data := range entries {

@@ -270,7 +270,7 @@ func (pending *pendingRequest) checkAccess(view *View, outcome *groupstate.Outco
 func (pending *pendingRequest) checkUndecided(view *View) error {
 	operation := pending.request.Operation
 	mayBeDenied := operation.ProtectsOwner() || operation == auth.CreateKey && len(pending.request.NewOwnerSignatures) > 0
-	if err := view.State.Authenticate(pending.request, view.Topology); err != nil || !mayBeDenied {
+	if err := pending.request.Authenticate(view.Topology); err != nil || !mayBeDenied {
 		return err
 	}
 	unlogged, isDenied := errors.AsType[*groupstate.UnloggedDenialError](view.State.CheckCommand(&groupstate.Command{Request: pending.request}))

@@ -33,5 +33,5 @@ func (r *Request) SignWithOwnerSignatures(clusterID string, key ed25519.PrivateK
 // CoversOwnerSignatures reports whether Signature is a valid result of SignWithOwnerSignatures.
 func (r *Request) CoversOwnerSignatures(t *topology.Topology) bool {
 	credential := t.FindCredential(r.CredentialID)
-	return credential != nil && ed25519.Verify(credential.PublicKey[:], r.buildCoveringText(t.ClusterID), r.Signature)
+	return credential != nil && r.isSignedBy(credential, r.buildCoveringText(t.ClusterID))
 }

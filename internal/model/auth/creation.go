@@ -22,9 +22,11 @@ type IDHash [16]byte
 
 // HashID returns the hash of the request's label, or else of its ID.
 func (r *Request) HashID() IDHash {
-	digest := codec.ComputeDigest("request-key", r.CredentialID, r.RequestID)
+	var digest [32]byte
 	if r.Label != "" {
 		digest = codec.ComputeDigest("label", r.AppendNamespace(r.Scheme.String(), r.Label)...)
+	} else {
+		digest = codec.ComputeDigest("request-key", r.CredentialID, r.RequestID)
 	}
 	return IDHash(digest[:])
 }

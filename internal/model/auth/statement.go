@@ -169,11 +169,19 @@ func (r *Request) verifySignature(t *topology.Topology) error {
 	if err != nil {
 		return err
 	}
-	if !ed25519.Verify(credential.PublicKey[:], r.BuildStatement(t.ClusterID), r.Signature) {
+	if !r.isSignedBy(credential, r.BuildStatement(t.ClusterID)) {
 		return apierror.New(apierror.Unauthenticated,
 			"the signature of credential %q does not match the request; check the private key, the cluster ID and the signed statement", r.CredentialID)
 	}
 	return nil
+}
+
+// isSignedBy remembers the signatures of changes, which a member meets again in its log.
+func (r *Request) isSignedBy(credential *topology.Credential, text []byte) bool {
+	if r.Operation.IsChange() {
+		return credential.PublicKey.VerifyMessage(text, r.Signature)
+	}
+	return ed25519.Verify(credential.PublicKey[:], text, r.Signature)
 }
 
 // CheckRole checks that the credential of a valid request has the role for its operation, and any namespace that it names.
