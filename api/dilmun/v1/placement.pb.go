@@ -275,27 +275,28 @@ func (x *DecideStepResponse) GetIsFormat1() bool {
 	return false
 }
 
-type EndorseStepResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attestation   *Attestation           `protobuf:"bytes,1,opt,name=attestation,proto3" json:"attestation,omitempty"`
+type EndorseStepsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 64 claims. Unless there is only one, the member asks no other group, and refuses a step that lacks a proof.
+	Claims        []*StepClaim `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *EndorseStepResponse) Reset() {
-	*x = EndorseStepResponse{}
+func (x *EndorseStepsRequest) Reset() {
+	*x = EndorseStepsRequest{}
 	mi := &file_dilmun_v1_placement_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *EndorseStepResponse) String() string {
+func (x *EndorseStepsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*EndorseStepResponse) ProtoMessage() {}
+func (*EndorseStepsRequest) ProtoMessage() {}
 
-func (x *EndorseStepResponse) ProtoReflect() protoreflect.Message {
+func (x *EndorseStepsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_dilmun_v1_placement_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -307,12 +308,181 @@ func (x *EndorseStepResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use EndorseStepResponse.ProtoReflect.Descriptor instead.
-func (*EndorseStepResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use EndorseStepsRequest.ProtoReflect.Descriptor instead.
+func (*EndorseStepsRequest) Descriptor() ([]byte, []int) {
 	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *EndorseStepResponse) GetAttestation() *Attestation {
+func (x *EndorseStepsRequest) GetClaims() []*StepClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+// StepClaim says that the routes of a step's names lead to it.
+type StepClaim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  *DecideStepRequest     `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	// It is optional, and saves the query of one name's home group.
+	Proof         *PassProof `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepClaim) Reset() {
+	*x = StepClaim{}
+	mi := &file_dilmun_v1_placement_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepClaim) ProtoMessage() {}
+
+func (x *StepClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_placement_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepClaim.ProtoReflect.Descriptor instead.
+func (*StepClaim) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StepClaim) GetStep() *DecideStepRequest {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *StepClaim) GetProof() *PassProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// PassProof is the attested answer with which a home group has passed a name to the group of the step.
+type PassProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are the fields of the DecideStepRequest.
+	Route         *Route `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Options       []byte `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	RosterVersion uint64 `protobuf:"varint,3,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	// One element per seat, which is empty if the member has not signed.
+	Signatures    [][]byte `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassProof) Reset() {
+	*x = PassProof{}
+	mi := &file_dilmun_v1_placement_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassProof) ProtoMessage() {}
+
+func (x *PassProof) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_placement_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassProof.ProtoReflect.Descriptor instead.
+func (*PassProof) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PassProof) GetRoute() *Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *PassProof) GetOptions() []byte {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *PassProof) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *PassProof) GetSignatures() [][]byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+type EndorseStepsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attestation   *Attestation           `protobuf:"bytes,1,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndorseStepsResponse) Reset() {
+	*x = EndorseStepsResponse{}
+	mi := &file_dilmun_v1_placement_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndorseStepsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndorseStepsResponse) ProtoMessage() {}
+
+func (x *EndorseStepsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_placement_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndorseStepsResponse.ProtoReflect.Descriptor instead.
+func (*EndorseStepsResponse) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EndorseStepsResponse) GetAttestation() *Attestation {
 	if x != nil {
 		return x.Attestation
 	}
@@ -327,7 +497,7 @@ type GetCapacityRequest struct {
 
 func (x *GetCapacityRequest) Reset() {
 	*x = GetCapacityRequest{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[4]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +509,7 @@ func (x *GetCapacityRequest) String() string {
 func (*GetCapacityRequest) ProtoMessage() {}
 
 func (x *GetCapacityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[4]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +522,7 @@ func (x *GetCapacityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCapacityRequest.ProtoReflect.Descriptor instead.
 func (*GetCapacityRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{4}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{7}
 }
 
 type GetCapacityResponse struct {
@@ -367,7 +537,7 @@ type GetCapacityResponse struct {
 
 func (x *GetCapacityResponse) Reset() {
 	*x = GetCapacityResponse{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[5]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +549,7 @@ func (x *GetCapacityResponse) String() string {
 func (*GetCapacityResponse) ProtoMessage() {}
 
 func (x *GetCapacityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[5]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +562,7 @@ func (x *GetCapacityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCapacityResponse.ProtoReflect.Descriptor instead.
 func (*GetCapacityResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{5}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetCapacityResponse) GetIsServing() bool {
@@ -425,7 +595,7 @@ func (x *GetCapacityResponse) GetSpareSecp256K1Keys() uint32 {
 
 type GetNamePageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The CBOR of groupstate.NamePageID.
+	// The CBOR of format1.PageID.
 	PageId []byte `protobuf:"bytes,1,opt,name=page_id,json=pageId,proto3" json:"page_id,omitempty"`
 	// The calling member's signature of the query.
 	Attestation   *Attestation `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
@@ -435,7 +605,7 @@ type GetNamePageRequest struct {
 
 func (x *GetNamePageRequest) Reset() {
 	*x = GetNamePageRequest{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[6]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +617,7 @@ func (x *GetNamePageRequest) String() string {
 func (*GetNamePageRequest) ProtoMessage() {}
 
 func (x *GetNamePageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[6]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +630,7 @@ func (x *GetNamePageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamePageRequest.ProtoReflect.Descriptor instead.
 func (*GetNamePageRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{6}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetNamePageRequest) GetPageId() []byte {
@@ -479,7 +649,7 @@ func (x *GetNamePageRequest) GetAttestation() *Attestation {
 
 type GetNamePageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The CBOR of groupstate.NamePage.
+	// The CBOR of format1.Page.
 	Page          []byte       `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	Attestation   *Attestation `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -488,7 +658,7 @@ type GetNamePageResponse struct {
 
 func (x *GetNamePageResponse) Reset() {
 	*x = GetNamePageResponse{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[7]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +670,7 @@ func (x *GetNamePageResponse) String() string {
 func (*GetNamePageResponse) ProtoMessage() {}
 
 func (x *GetNamePageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[7]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +683,7 @@ func (x *GetNamePageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamePageResponse.ProtoReflect.Descriptor instead.
 func (*GetNamePageResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{7}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetNamePageResponse) GetPage() []byte {
@@ -558,8 +728,20 @@ const file_dilmun_v1_placement_proto_rawDesc = "" +
 	"\tis_legacy\x18\x06 \x01(\bR\bisLegacy\x12!\n" +
 	"\fis_unrelated\x18\a \x01(\bR\visUnrelated\x12\x1d\n" +
 	"\n" +
-	"is_format1\x18\b \x01(\bR\tisFormat1\"O\n" +
-	"\x13EndorseStepResponse\x128\n" +
+	"is_format1\x18\b \x01(\bR\tisFormat1\"C\n" +
+	"\x13EndorseStepsRequest\x12,\n" +
+	"\x06claims\x18\x01 \x03(\v2\x14.dilmun.v1.StepClaimR\x06claims\"i\n" +
+	"\tStepClaim\x120\n" +
+	"\x04step\x18\x01 \x01(\v2\x1c.dilmun.v1.DecideStepRequestR\x04step\x12*\n" +
+	"\x05proof\x18\x02 \x01(\v2\x14.dilmun.v1.PassProofR\x05proof\"\x94\x01\n" +
+	"\tPassProof\x12&\n" +
+	"\x05route\x18\x01 \x01(\v2\x10.dilmun.v1.RouteR\x05route\x12\x18\n" +
+	"\aoptions\x18\x02 \x01(\fR\aoptions\x12%\n" +
+	"\x0eroster_version\x18\x03 \x01(\x04R\rrosterVersion\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\x04 \x03(\fR\n" +
+	"signatures\"P\n" +
+	"\x14EndorseStepsResponse\x128\n" +
 	"\vattestation\x18\x01 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"\x14\n" +
 	"\x12GetCapacityRequest\"\xb7\x01\n" +
 	"\x13GetCapacityResponse\x12\x1d\n" +
@@ -573,12 +755,12 @@ const file_dilmun_v1_placement_proto_rawDesc = "" +
 	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"c\n" +
 	"\x13GetNamePageResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x128\n" +
-	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation2\xc6\x02\n" +
+	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation2\xca\x02\n" +
 	"\x10PlacementService\x12I\n" +
 	"\n" +
 	"DecideStep\x12\x1c.dilmun.v1.DecideStepRequest\x1a\x1d.dilmun.v1.DecideStepResponse\x12L\n" +
-	"\vGetCapacity\x12\x1d.dilmun.v1.GetCapacityRequest\x1a\x1e.dilmun.v1.GetCapacityResponse\x12K\n" +
-	"\vEndorseStep\x12\x1c.dilmun.v1.DecideStepRequest\x1a\x1e.dilmun.v1.EndorseStepResponse\x12L\n" +
+	"\vGetCapacity\x12\x1d.dilmun.v1.GetCapacityRequest\x1a\x1e.dilmun.v1.GetCapacityResponse\x12O\n" +
+	"\fEndorseSteps\x12\x1e.dilmun.v1.EndorseStepsRequest\x1a\x1f.dilmun.v1.EndorseStepsResponse\x12L\n" +
 	"\vGetNamePage\x12\x1d.dilmun.v1.GetNamePageRequest\x1a\x1e.dilmun.v1.GetNamePageResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
 
 var (
@@ -593,42 +775,49 @@ func file_dilmun_v1_placement_proto_rawDescGZIP() []byte {
 	return file_dilmun_v1_placement_proto_rawDescData
 }
 
-var file_dilmun_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_dilmun_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_dilmun_v1_placement_proto_goTypes = []any{
-	(*Route)(nil),               // 0: dilmun.v1.Route
-	(*DecideStepRequest)(nil),   // 1: dilmun.v1.DecideStepRequest
-	(*DecideStepResponse)(nil),  // 2: dilmun.v1.DecideStepResponse
-	(*EndorseStepResponse)(nil), // 3: dilmun.v1.EndorseStepResponse
-	(*GetCapacityRequest)(nil),  // 4: dilmun.v1.GetCapacityRequest
-	(*GetCapacityResponse)(nil), // 5: dilmun.v1.GetCapacityResponse
-	(*GetNamePageRequest)(nil),  // 6: dilmun.v1.GetNamePageRequest
-	(*GetNamePageResponse)(nil), // 7: dilmun.v1.GetNamePageResponse
-	(*CreateKeysRequest)(nil),   // 8: dilmun.v1.CreateKeysRequest
-	(*Key)(nil),                 // 9: dilmun.v1.Key
-	(*Attestation)(nil),         // 10: dilmun.v1.Attestation
+	(*Route)(nil),                // 0: dilmun.v1.Route
+	(*DecideStepRequest)(nil),    // 1: dilmun.v1.DecideStepRequest
+	(*DecideStepResponse)(nil),   // 2: dilmun.v1.DecideStepResponse
+	(*EndorseStepsRequest)(nil),  // 3: dilmun.v1.EndorseStepsRequest
+	(*StepClaim)(nil),            // 4: dilmun.v1.StepClaim
+	(*PassProof)(nil),            // 5: dilmun.v1.PassProof
+	(*EndorseStepsResponse)(nil), // 6: dilmun.v1.EndorseStepsResponse
+	(*GetCapacityRequest)(nil),   // 7: dilmun.v1.GetCapacityRequest
+	(*GetCapacityResponse)(nil),  // 8: dilmun.v1.GetCapacityResponse
+	(*GetNamePageRequest)(nil),   // 9: dilmun.v1.GetNamePageRequest
+	(*GetNamePageResponse)(nil),  // 10: dilmun.v1.GetNamePageResponse
+	(*CreateKeysRequest)(nil),    // 11: dilmun.v1.CreateKeysRequest
+	(*Key)(nil),                  // 12: dilmun.v1.Key
+	(*Attestation)(nil),          // 13: dilmun.v1.Attestation
 }
 var file_dilmun_v1_placement_proto_depIdxs = []int32{
-	8,  // 0: dilmun.v1.DecideStepRequest.request:type_name -> dilmun.v1.CreateKeysRequest
+	11, // 0: dilmun.v1.DecideStepRequest.request:type_name -> dilmun.v1.CreateKeysRequest
 	0,  // 1: dilmun.v1.DecideStepRequest.route:type_name -> dilmun.v1.Route
 	0,  // 2: dilmun.v1.DecideStepResponse.route:type_name -> dilmun.v1.Route
-	9,  // 3: dilmun.v1.DecideStepResponse.keys:type_name -> dilmun.v1.Key
-	10, // 4: dilmun.v1.DecideStepResponse.attestation:type_name -> dilmun.v1.Attestation
-	10, // 5: dilmun.v1.EndorseStepResponse.attestation:type_name -> dilmun.v1.Attestation
-	10, // 6: dilmun.v1.GetNamePageRequest.attestation:type_name -> dilmun.v1.Attestation
-	10, // 7: dilmun.v1.GetNamePageResponse.attestation:type_name -> dilmun.v1.Attestation
-	1,  // 8: dilmun.v1.PlacementService.DecideStep:input_type -> dilmun.v1.DecideStepRequest
-	4,  // 9: dilmun.v1.PlacementService.GetCapacity:input_type -> dilmun.v1.GetCapacityRequest
-	1,  // 10: dilmun.v1.PlacementService.EndorseStep:input_type -> dilmun.v1.DecideStepRequest
-	6,  // 11: dilmun.v1.PlacementService.GetNamePage:input_type -> dilmun.v1.GetNamePageRequest
-	2,  // 12: dilmun.v1.PlacementService.DecideStep:output_type -> dilmun.v1.DecideStepResponse
-	5,  // 13: dilmun.v1.PlacementService.GetCapacity:output_type -> dilmun.v1.GetCapacityResponse
-	3,  // 14: dilmun.v1.PlacementService.EndorseStep:output_type -> dilmun.v1.EndorseStepResponse
-	7,  // 15: dilmun.v1.PlacementService.GetNamePage:output_type -> dilmun.v1.GetNamePageResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 3: dilmun.v1.DecideStepResponse.keys:type_name -> dilmun.v1.Key
+	13, // 4: dilmun.v1.DecideStepResponse.attestation:type_name -> dilmun.v1.Attestation
+	4,  // 5: dilmun.v1.EndorseStepsRequest.claims:type_name -> dilmun.v1.StepClaim
+	1,  // 6: dilmun.v1.StepClaim.step:type_name -> dilmun.v1.DecideStepRequest
+	5,  // 7: dilmun.v1.StepClaim.proof:type_name -> dilmun.v1.PassProof
+	0,  // 8: dilmun.v1.PassProof.route:type_name -> dilmun.v1.Route
+	13, // 9: dilmun.v1.EndorseStepsResponse.attestation:type_name -> dilmun.v1.Attestation
+	13, // 10: dilmun.v1.GetNamePageRequest.attestation:type_name -> dilmun.v1.Attestation
+	13, // 11: dilmun.v1.GetNamePageResponse.attestation:type_name -> dilmun.v1.Attestation
+	1,  // 12: dilmun.v1.PlacementService.DecideStep:input_type -> dilmun.v1.DecideStepRequest
+	7,  // 13: dilmun.v1.PlacementService.GetCapacity:input_type -> dilmun.v1.GetCapacityRequest
+	3,  // 14: dilmun.v1.PlacementService.EndorseSteps:input_type -> dilmun.v1.EndorseStepsRequest
+	9,  // 15: dilmun.v1.PlacementService.GetNamePage:input_type -> dilmun.v1.GetNamePageRequest
+	2,  // 16: dilmun.v1.PlacementService.DecideStep:output_type -> dilmun.v1.DecideStepResponse
+	8,  // 17: dilmun.v1.PlacementService.GetCapacity:output_type -> dilmun.v1.GetCapacityResponse
+	6,  // 18: dilmun.v1.PlacementService.EndorseSteps:output_type -> dilmun.v1.EndorseStepsResponse
+	10, // 19: dilmun.v1.PlacementService.GetNamePage:output_type -> dilmun.v1.GetNamePageResponse
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_placement_proto_init() }
@@ -643,7 +832,7 @@ func file_dilmun_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dilmun_v1_placement_proto_rawDesc), len(file_dilmun_v1_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

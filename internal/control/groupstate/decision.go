@@ -67,6 +67,9 @@ type StepFlags struct {
 	IsFormat1 bool `cbor:",omitempty"`
 	// IsShortcut is that of the Placement. It and the following flags are for the member's own node, which sends them to no other.
 	IsShortcut bool `cbor:"-"`
+	// IsJoined says that this group has given the label's keys to the request ID of this very request too, at its step IDStep.
+	IsJoined bool   `cbor:"-"`
+	IDStep   uint32 `cbor:"-"`
 	// NeedsEndorsement says that the step is undecided, and lacks a valid Endorsement.
 	NeedsEndorsement bool `cbor:"-"`
 	// NeedsConversion says that the log must first have the pages of format1.Group.ListMissingPages.

@@ -200,7 +200,8 @@ type State struct {
 	loggedCache, candidateCache documentCache
 	effects                     Effects
 	// verdicts is nil until VerifyRequests.
-	verdicts *verdictCache
+	verdicts    *verdictCache
+	joinedSteps joinedSteps
 }
 
 // Effects tells the caller of ApplyEntry what changed.

@@ -84,6 +84,7 @@ func (s *State) findStepDecision(request *auth.Request) *Decision {
 		return nil
 	}
 	decision := &Decision{Index: last.Outcome.Index, Outcome: &last.Outcome, BatchSize: last.BatchSize, NextGroup: last.NextGroup, Flags: StepFlags{IsLegacy: last.IsIndependent, IsFormat1: isFormat1}}
+	s.addJoinFlags(request, &decision.Flags)
 	if first := last.Outcome.Slots[0]; request.IsLookup() {
 		// Every later batch looks up batch 0, and needs none of its records.
 		first.Count = 1
@@ -126,7 +127,11 @@ func (s *State) isUnrelatedID(request, name *auth.Request, placement *Placement)
 func (s *State) checkNamedKeys(request, name *auth.Request, placement *Placement) *apierror.Error {
 	switch route := name.GetRoute(); {
 	case placement.Outcome.BodyDigest != digestParameters(name) && (!name.FindOnly || name.Import != nil):
-		return newParametersConflict(name)
+		conflict := newParametersConflict(name)
+		if name.Label != request.Label {
+			conflict.Message += "; a label alone names a key of each scheme, so omit the request ID for a further key"
+		}
+		return conflict
 	case name.Import != nil && !s.matchesImport(name, placement):
 		return apierror.New(apierror.Conflict, "%s names another key, or this one with another chain code", name.DescribeID())
 	case max(route.BatchIndex, name.BatchIndex) > 0 && route.BatchSize != placement.BatchSize:
@@ -183,15 +188,18 @@ func (s *State) splitOpenNames(request *auth.Request) (open []*auth.Request, sou
 func (s *State) prepareStep(request *auth.Request) (func(), error) {
 	// A step without a valid endorsement is not even rejected.
 	err := cmp.Or(s.checkEndorsement(request), s.checkStep(request))
-	if err == nil {
-		err = s.checkOwnerSignatures(request)
-	}
 	if err != nil {
 		return nil, err
 	}
 	route, assignSlots := request.GetRoute(), func() {}
 	placement := Placement{BatchSize: route.BatchSize, NextGroup: route.NextGroup}
 	open, source := s.splitOpenNames(request)
+	// A step that only passes a name on fixes no owner.
+	if source != nil || route.NextGroup == route.Group {
+		if err := s.checkOwnerSignatures(request); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case s.hasNameLimit(route.Step):
 		return nil, s.newNameLimitError()
@@ -236,6 +244,9 @@ func (s *State) recordLabel(request *auth.Request) {
 	if request.HasTwoNames() {
 		record.Outcome.Index = s.Index
 		s.SetPlacement(key, record)
+		if len(names) > 1 {
+			s.recordJoin(request)
+		}
 	} else if request.Label == "" && request.HomeGroup == nil && request.GetRoute().BatchIndex == 0 && s.Placements.Find(key) != nil {
 		// Before format 4, a step without keys wrote the record too.
 		s.SetPlacement(key, nil)

@@ -22,7 +22,7 @@ const (
 	maxQueuedPerMember = requests.MaxPendingCount
 	// maxCommandSize bounds a queued command, so that a full entry fits grouplog.MaxEntrySize.
 	// It holds the largest valid request: an owner set with the assertions of all its passkeys.
-	maxCommandSize = 7 << 10
+	maxCommandSize = 7<<10 + 512
 	// queueTimeout drops a command that its sender no longer repeats.
 	queueTimeout = 8 * deadline.ResendInterval
 	// repairedInterval separates a seat's Repaired commands for one epoch of a shard. Each voids a running exchange.

@@ -91,6 +91,8 @@ type Request struct {
 	StepOptions StepOptions `cbor:"43,keyasint,omitzero"`
 	// Endorsement holds members' signatures which state that the routes of a creation lead to this step. See groupstate.DigestStep.
 	Endorsement *roster.Signatures `cbor:"170,keyasint,omitempty"`
+	// EndorsementPath leads from the step's digest to the one that Endorsement signs, if that covers several steps.
+	EndorsementPath [][32]byte `cbor:"280,keyasint,omitempty"`
 	// HasGroup tells a Group of 0 from none.
 	HasGroup bool `cbor:"-"`
 	// KnownGroupCount is the number of groups in the client's topology, among which it chose any HomeGroup.

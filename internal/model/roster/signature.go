@@ -16,7 +16,9 @@ const rememberedSignatureCount = 1 << 14
 var validSignatures, _ = lru.New[[sha256.Size]byte, struct{}](rememberedSignatureCount) // Only a size below 1 fails.
 
 // Verify reports whether signature is this key's signature of digest.
-func (k Key) Verify(digest [32]byte, signature []byte) bool { return k.VerifyMessage(digest[:], signature) }
+func (k Key) Verify(digest [32]byte, signature []byte) bool {
+	return k.VerifyMessage(digest[:], signature)
+}
 
 // VerifyMessage is Verify for a message of any length.
 func (k Key) VerifyMessage(message, signature []byte) bool {

@@ -3,8 +3,11 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/server/placement"
 )
@@ -29,7 +32,7 @@ type placementService struct{ *Server }
 
 func (s placementService) DecideStep(ctx context.Context, message *dilmunv1.DecideStepRequest) (*dilmunv1.DecideStepResponse, error) {
 	creation := cmp.Or(message.GetRequest(), &dilmunv1.CreateKeysRequest{})
-	options, optionsErr := placement.DecodeStepOptions(message)
+	options, optionsErr := placement.DecodeStepOptions(message.GetOptions())
 	if optionsErr == nil && (options.IsQuery || creation.GetFindOnly()) {
 		ctx = context.WithValue(ctx, queryKey{}, true)
 	}
@@ -44,13 +47,22 @@ func (s placementService) GetCapacity(ctx context.Context, _ *dilmunv1.GetCapaci
 	return s.placement.GetCapacity(ctx), nil
 }
 
-func (s placementService) EndorseStep(ctx context.Context, message *dilmunv1.DecideStepRequest) (*dilmunv1.EndorseStepResponse, error) {
-	creation := cmp.Or(message.GetRequest(), &dilmunv1.CreateKeysRequest{})
-	return handleRequest(context.WithValue(ctx, queryKey{}, true), s.Server, auth.CreateKey, creation, handler[dilmunv1.EndorseStepResponse]{
-		serve: func(ctx context.Context, request *auth.Request) (*dilmunv1.EndorseStepResponse, error) {
-			return s.placement.EndorseStep(ctx, request, message)
-		},
-	})
+// EndorseSteps admits each claim's request by itself, and so charges it to its own credential.
+func (s placementService) EndorseSteps(ctx context.Context, message *dilmunv1.EndorseStepsRequest) (response *dilmunv1.EndorseStepsResponse, err error) {
+	ctx, start := context.WithValue(ctx, queryKey{}, true), time.Now()
+	defer func() { err = s.recordOutcome(ctx, auth.CreateKey, start, err) }()
+	if count := len(message.GetClaims()); count == 0 || count > groupstate.MaxEndorsedStepCount {
+		return nil, apierror.New(apierror.InvalidArgument, "claims has %d elements, expected 1 to %d", count, groupstate.MaxEndorsedStepCount)
+	}
+	var claims []placement.Claim
+	for _, claim := range message.GetClaims() {
+		request, err := s.beginRequest(ctx, auth.CreateKey, cmp.Or(claim.GetStep().GetRequest(), &dilmunv1.CreateKeysRequest{}), start)
+		if err != nil {
+			return nil, err
+		}
+		claims = append(claims, placement.Claim{Request: request, Message: claim})
+	}
+	return s.placement.EndorseSteps(ctx, claims)
 }
 
 func (s placementService) GetNamePage(ctx context.Context, message *dilmunv1.GetNamePageRequest) (*dilmunv1.GetNamePageResponse, error) {

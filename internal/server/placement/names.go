@@ -28,6 +28,9 @@ func (s *Service) joinRoutes(ctx context.Context, request *auth.Request, first a
 	}
 	for attempt := range maxJoinAttemptCount {
 		for _, end := range []*routeEnd{label, id} {
+			if end == id && attempt == 0 {
+				id.decision = s.predictIDRoute(ctx, request, &label.decision, id.route)
+			}
 			options := auth.StepOptions{Names: end.names, HasLegacyLabel: label.flags.IsLegacy}
 			if err := s.findRouteEnd(ctx, request.WithStepOptions(options), &end.decision, isDirect); err != nil {
 				return nil, err
@@ -88,4 +91,15 @@ func (s *Service) joinRoutes(ctx context.Context, request *auth.Request, first a
 		}
 	}
 	return nil, apierror.New(apierror.Unavailable, "concurrent creations keep moving label %q or request ID %q to other groups", request.Label, request.RequestID)
+}
+
+// predictIDRoute returns what is known of the request ID's route without a query of its home, given the end of the label's.
+func (s *Service) predictIDRoute(ctx context.Context, request *auth.Request, label *decision, first auth.Route) decision {
+	if label.flags.IsJoined {
+		first.Group, first.Step = label.route.Group, label.flags.IDStep
+		return decision{route: first, hasKeys: true}
+	}
+	// The next step then passes the ID to the label. If the home has decided that step, it answers as it would a query.
+	isPassNext := label.flags.IsOpen && label.route.Group != first.Group && !isPinned(request) && s.selectGroup(ctx, request, label.route) == label.route.Group
+	return decision{route: first, flags: groupstate.StepFlags{IsOpen: isPassNext}}
 }

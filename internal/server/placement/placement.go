@@ -66,6 +66,7 @@ type Service struct {
 	quorums cache[uint16, *dilmunv1.GetCapacityResponse]
 	// announcements has an entry for this group once its start is recorded.
 	announcements cache[uint16, *struct{}]
+	claims        claimQueue
 }
 
 func (s *Service) getScope() roster.Scope {
@@ -96,7 +97,7 @@ func (s *Service) CreateKeys(ctx context.Context, request *auth.Request, isDirec
 	isBound := isDirect && request.BatchSize == 0
 	request.HasGroup = request.HasGroup || isBound
 
-	findKeys := s.followRoute
+	ctx, findKeys := withPassProof(ctx), s.followRoute
 	if request.HasTwoNames() {
 		findKeys = s.joinRoutes
 	} else if request.FindOnly {

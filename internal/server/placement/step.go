@@ -58,7 +58,8 @@ func (s *Service) decideStep(ctx context.Context, request *auth.Request, route a
 	if err != nil {
 		return nil, err
 	}
-	if len(reply.Keys) == 1 && step.Count == 1 && !step.FindOnly && !step.StepOptions.IsQuery {
+	// A step of both names follows that of the request ID, and the log can then reject it for good.
+	if len(reply.Keys) == 1 && step.Count == 1 && !step.FindOnly && !step.StepOptions.IsQuery && step.StepOptions.Names != auth.RequestIDOnly {
 		// A pending deletion can be cancelled, and this very request may have created the key, so only a completed one is final.
 		if err := groupstate.CheckUndeleted(step, reply.Keys[0]); apierror.GetCode(err) == apierror.KeyDeleted {
 			return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
@@ -114,8 +115,7 @@ func (s *Service) submitStep(ctx context.Context, step *auth.Request) (member.Re
 		case reply.Flags.NeedsConversion:
 			err = s.ConvertNames(ctx)
 		case reply.Flags.NeedsEndorsement:
-			step = new(*step)
-			step.Endorsement, err = s.collectStepEndorsement(ctx, step)
+			step, err = s.endorseStep(ctx, step)
 		default:
 			return reply, nil
 		}
@@ -135,10 +135,10 @@ func (s *Service) isNamedGroupFull(ctx context.Context, request *auth.Request, r
 	return capacity != nil && !canAssign(capacity, request.Scheme.GetCurve(), request.CountBatchKeys(route.BatchIndex, route.BatchSize))
 }
 
-// DecodeStepOptions returns the zero value if message has none.
-func DecodeStepOptions(message *dilmunv1.DecideStepRequest) (options auth.StepOptions, err error) {
-	if len(message.GetOptions()) > 0 {
-		if err := codec.Unmarshal(message.GetOptions(), &options); err != nil {
+// DecodeStepOptions returns the zero value if data is empty.
+func DecodeStepOptions(data []byte) (options auth.StepOptions, err error) {
+	if len(data) > 0 {
+		if err := codec.Unmarshal(data, &options); err != nil {
 			return options, apierror.New(apierror.InvalidArgument, "decode the options of the step: %v", err)
 		}
 	}
@@ -150,7 +150,7 @@ func (s *Service) decodeStep(request *auth.Request, message *dilmunv1.DecideStep
 	if route = decodeRoute(message.GetRoute()); route.Group != s.config.Group {
 		return route, apierror.New(apierror.Unavailable, "the step is for group %d, but this node is in group %d", route.Group, s.config.Group)
 	}
-	request.StepOptions, err = DecodeStepOptions(message)
+	request.StepOptions, err = DecodeStepOptions(message.GetOptions())
 	return route, err
 }
 
@@ -206,13 +206,14 @@ func (s *Service) fetchDecision(ctx context.Context, request *auth.Request, rout
 		vote.Digest = s.digestDecision(request, route, vote.Answer)
 		return vote, err
 	}
-	result, _, err := routing.FetchAttested(ctx, s.config.Router, routing.Call[routing.Vote[*decision]]{Group: route.Group, IsSheddable: route.IsRoot(), NeedsOtherGroups: route.Step > 0 && !request.StepOptions.IsQuery, Send: send})
+	result, signatures, err := routing.FetchAttested(ctx, s.config.Router, routing.Call[routing.Vote[*decision]]{Group: route.Group, IsSheddable: route.IsRoot(), NeedsOtherGroups: route.Step > 0 && !request.StepOptions.IsQuery, Send: send})
 	if err != nil {
 		return nil, apierror.SetOutcome(err, apierror.OutcomeUnknown)
 	}
 	if result.rejection != nil {
 		return nil, result.rejection
 	}
+	s.keepPassProof(ctx, request, route, result, signatures)
 	return result, nil
 }
 

@@ -41,9 +41,9 @@ const (
 	// PlacementServiceGetCapacityProcedure is the fully-qualified name of the PlacementService's
 	// GetCapacity RPC.
 	PlacementServiceGetCapacityProcedure = "/dilmun.v1.PlacementService/GetCapacity"
-	// PlacementServiceEndorseStepProcedure is the fully-qualified name of the PlacementService's
-	// EndorseStep RPC.
-	PlacementServiceEndorseStepProcedure = "/dilmun.v1.PlacementService/EndorseStep"
+	// PlacementServiceEndorseStepsProcedure is the fully-qualified name of the PlacementService's
+	// EndorseSteps RPC.
+	PlacementServiceEndorseStepsProcedure = "/dilmun.v1.PlacementService/EndorseSteps"
 	// PlacementServiceGetNamePageProcedure is the fully-qualified name of the PlacementService's
 	// GetNamePage RPC.
 	PlacementServiceGetNamePageProcedure = "/dilmun.v1.PlacementService/GetNamePage"
@@ -55,8 +55,8 @@ type PlacementServiceClient interface {
 	DecideStep(context.Context, *v1.DecideStepRequest) (*v1.DecideStepResponse, error)
 	// GetCapacity says how many keys the group can assign. It waits for neither the log nor the disk.
 	GetCapacity(context.Context, *v1.GetCapacityRequest) (*v1.GetCapacityResponse, error)
-	// EndorseStep has a member of the step's group follow the routes that lead to it, and sign that for its log.
-	EndorseStep(context.Context, *v1.DecideStepRequest) (*v1.EndorseStepResponse, error)
+	// EndorseSteps has a member of the steps' group follow the routes that lead to each, and sign all of them for its log, or none.
+	EndorseSteps(context.Context, *v1.EndorseStepsRequest) (*v1.EndorseStepsResponse, error)
 	// GetNamePage returns names that got keys in a group without their home group's knowledge. A member
 	// of that group answers from its state, and one of the home group from the attestations of 4 of those.
 	GetNamePage(context.Context, *v1.GetNamePageRequest) (*v1.GetNamePageResponse, error)
@@ -85,10 +85,10 @@ func NewPlacementServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(placementServiceMethods.ByName("GetCapacity")),
 			connect.WithClientOptions(opts...),
 		),
-		endorseStep: connect.NewClient[v1.DecideStepRequest, v1.EndorseStepResponse](
+		endorseSteps: connect.NewClient[v1.EndorseStepsRequest, v1.EndorseStepsResponse](
 			httpClient,
-			baseURL+PlacementServiceEndorseStepProcedure,
-			connect.WithSchema(placementServiceMethods.ByName("EndorseStep")),
+			baseURL+PlacementServiceEndorseStepsProcedure,
+			connect.WithSchema(placementServiceMethods.ByName("EndorseSteps")),
 			connect.WithClientOptions(opts...),
 		),
 		getNamePage: connect.NewClient[v1.GetNamePageRequest, v1.GetNamePageResponse](
@@ -102,10 +102,10 @@ func NewPlacementServiceClient(httpClient connect.HTTPClient, baseURL string, op
 
 // placementServiceClient implements PlacementServiceClient.
 type placementServiceClient struct {
-	decideStep  *connect.Client[v1.DecideStepRequest, v1.DecideStepResponse]
-	getCapacity *connect.Client[v1.GetCapacityRequest, v1.GetCapacityResponse]
-	endorseStep *connect.Client[v1.DecideStepRequest, v1.EndorseStepResponse]
-	getNamePage *connect.Client[v1.GetNamePageRequest, v1.GetNamePageResponse]
+	decideStep   *connect.Client[v1.DecideStepRequest, v1.DecideStepResponse]
+	getCapacity  *connect.Client[v1.GetCapacityRequest, v1.GetCapacityResponse]
+	endorseSteps *connect.Client[v1.EndorseStepsRequest, v1.EndorseStepsResponse]
+	getNamePage  *connect.Client[v1.GetNamePageRequest, v1.GetNamePageResponse]
 }
 
 // DecideStep calls dilmun.v1.PlacementService.DecideStep.
@@ -126,9 +126,9 @@ func (c *placementServiceClient) GetCapacity(ctx context.Context, req *v1.GetCap
 	return nil, err
 }
 
-// EndorseStep calls dilmun.v1.PlacementService.EndorseStep.
-func (c *placementServiceClient) EndorseStep(ctx context.Context, req *v1.DecideStepRequest) (*v1.EndorseStepResponse, error) {
-	response, err := c.endorseStep.CallUnary(ctx, connect.NewRequest(req))
+// EndorseSteps calls dilmun.v1.PlacementService.EndorseSteps.
+func (c *placementServiceClient) EndorseSteps(ctx context.Context, req *v1.EndorseStepsRequest) (*v1.EndorseStepsResponse, error) {
+	response, err := c.endorseSteps.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -150,8 +150,8 @@ type PlacementServiceHandler interface {
 	DecideStep(context.Context, *v1.DecideStepRequest) (*v1.DecideStepResponse, error)
 	// GetCapacity says how many keys the group can assign. It waits for neither the log nor the disk.
 	GetCapacity(context.Context, *v1.GetCapacityRequest) (*v1.GetCapacityResponse, error)
-	// EndorseStep has a member of the step's group follow the routes that lead to it, and sign that for its log.
-	EndorseStep(context.Context, *v1.DecideStepRequest) (*v1.EndorseStepResponse, error)
+	// EndorseSteps has a member of the steps' group follow the routes that lead to each, and sign all of them for its log, or none.
+	EndorseSteps(context.Context, *v1.EndorseStepsRequest) (*v1.EndorseStepsResponse, error)
 	// GetNamePage returns names that got keys in a group without their home group's knowledge. A member
 	// of that group answers from its state, and one of the home group from the attestations of 4 of those.
 	GetNamePage(context.Context, *v1.GetNamePageRequest) (*v1.GetNamePageResponse, error)
@@ -176,10 +176,10 @@ func NewPlacementServiceHandler(svc PlacementServiceHandler, opts ...connect.Han
 		connect.WithSchema(placementServiceMethods.ByName("GetCapacity")),
 		connect.WithHandlerOptions(opts...),
 	)
-	placementServiceEndorseStepHandler := connect.NewUnaryHandlerSimple(
-		PlacementServiceEndorseStepProcedure,
-		svc.EndorseStep,
-		connect.WithSchema(placementServiceMethods.ByName("EndorseStep")),
+	placementServiceEndorseStepsHandler := connect.NewUnaryHandlerSimple(
+		PlacementServiceEndorseStepsProcedure,
+		svc.EndorseSteps,
+		connect.WithSchema(placementServiceMethods.ByName("EndorseSteps")),
 		connect.WithHandlerOptions(opts...),
 	)
 	placementServiceGetNamePageHandler := connect.NewUnaryHandlerSimple(
@@ -194,8 +194,8 @@ func NewPlacementServiceHandler(svc PlacementServiceHandler, opts ...connect.Han
 			placementServiceDecideStepHandler.ServeHTTP(w, r)
 		case PlacementServiceGetCapacityProcedure:
 			placementServiceGetCapacityHandler.ServeHTTP(w, r)
-		case PlacementServiceEndorseStepProcedure:
-			placementServiceEndorseStepHandler.ServeHTTP(w, r)
+		case PlacementServiceEndorseStepsProcedure:
+			placementServiceEndorseStepsHandler.ServeHTTP(w, r)
 		case PlacementServiceGetNamePageProcedure:
 			placementServiceGetNamePageHandler.ServeHTTP(w, r)
 		default:
@@ -215,8 +215,8 @@ func (UnimplementedPlacementServiceHandler) GetCapacity(context.Context, *v1.Get
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.PlacementService.GetCapacity is not implemented"))
 }
 
-func (UnimplementedPlacementServiceHandler) EndorseStep(context.Context, *v1.DecideStepRequest) (*v1.EndorseStepResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.PlacementService.EndorseStep is not implemented"))
+func (UnimplementedPlacementServiceHandler) EndorseSteps(context.Context, *v1.EndorseStepsRequest) (*v1.EndorseStepsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.PlacementService.EndorseSteps is not implemented"))
 }
 
 func (UnimplementedPlacementServiceHandler) GetNamePage(context.Context, *v1.GetNamePageRequest) (*v1.GetNamePageResponse, error) {

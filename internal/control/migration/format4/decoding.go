@@ -26,6 +26,7 @@ type storedRequest struct {
 	Key241      codec.RawMessage  `cbor:"241,keyasint"`
 	Key242      codec.RawMessage  `cbor:"242,keyasint"`
 	Key243      codec.RawMessage  `cbor:"243,keyasint"`
+	Key280      codec.RawMessage  `cbor:"280,keyasint"`
 }
 
 type storedStepOptions struct {

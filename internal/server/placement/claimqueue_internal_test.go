@@ -1,0 +1,45 @@
+package placement
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+)
+
+// The second batch gets no answer.
+func TestClaimsShareTheNextBatchAndOutlastAFailedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queue claimQueue
+		var batchSizes []int
+		sendBatch := func(ctx context.Context, claims []Claim) (steps []*auth.Request, err error) {
+			if batchSizes = append(batchSizes, len(claims)); len(batchSizes) == 2 {
+				<-ctx.Done()
+			}
+			for _, claim := range claims {
+				steps = append(steps, claim.Request)
+			}
+			time.Sleep(time.Millisecond)
+			return steps, ctx.Err()
+		}
+		var callers sync.WaitGroup
+		isEndorsed := make([]bool, 70)
+		for i := range isEndorsed {
+			callers.Go(func() {
+				step := new(auth.Request)
+				isEndorsed[i] = queue.waitForBatch(t.Context(), Claim{Request: step}, sendBatch) == step
+			})
+			synctest.Wait()
+		}
+		callers.Wait()
+		require.Equal(t, []int{1, 64, 5}, batchSizes)
+		for i := range isEndorsed {
+			require.Equal(t, i == 0 || i > 64, isEndorsed[i], i)
+		}
+	})
+}
