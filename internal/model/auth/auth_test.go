@@ -108,7 +108,7 @@ func TestEachFieldChangedAfterSigningIsRefused(t *testing.T) {
 		"ExpiresAtMS":         {int64(1800000000001)},
 		"CredentialID":        {"other"},
 	}
-	const signatureFieldCount, routingFieldCount = 3, 5
+	const signatureFieldCount, routingFieldCount = 3, 6
 	require.Equal(t, reflect.TypeFor[auth.Request]().NumField(), len(changes)+signatureFieldCount+routingFieldCount, "a field of Request has no test")
 
 	current := buildTopology(topology.AllRoles...)

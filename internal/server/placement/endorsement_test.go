@@ -44,6 +44,10 @@ func (c *logCluster) openHTTPClient(node *apitest.Node) (*http.Client, string) {
 	return &http.Client{Transport: transport}, "https://" + node.Address
 }
 
+func buildClaims(step *dilmunv1.DecideStepRequest) *dilmunv1.EndorseStepsRequest {
+	return &dilmunv1.EndorseStepsRequest{Claims: []*dilmunv1.StepClaim{{Step: step}}}
+}
+
 // proposeAsCorruptMembers has seats 0 to 2 of the step's group endorse it, adds what the others sign on request, and proposes it.
 // It returns the number of signatures.
 func (c *logCluster) proposeAsCorruptMembers(step *auth.Request) int {
@@ -55,10 +59,10 @@ func (c *logCluster) proposeAsCorruptMembers(step *auth.Request) int {
 			endorsement[i] = log.Members[i].SignAsMember(digest)
 			continue
 		}
-		response, _ := dilmunv1connect.NewPlacementServiceClient(c.openHTTPClient(node)).EndorseStep(c.t.Context(), &dilmunv1.DecideStepRequest{
+		response, _ := dilmunv1connect.NewPlacementServiceClient(c.openHTTPClient(node)).EndorseSteps(c.t.Context(), buildClaims(&dilmunv1.DecideStepRequest{
 			Request: apiwire.EncodeCreateKeys(step), Options: codec.Marshal(step.StepOptions),
 			Route: &dilmunv1.Route{Group: uint32(route.Group), Step: route.Step, NextGroup: uint32(route.NextGroup), BatchSize: route.BatchSize},
-		})
+		}))
 		endorsement[i] = response.GetAttestation().GetSignature()
 	}
 	endorsed := *step
@@ -179,7 +183,7 @@ func TestLargestStepAndNamePageFitTheLeadersQueue(t *testing.T) {
 	step := signCreation(auth.Request{
 		RequestID: identifier, Label: identifier, Group: topology.MaxGroupCount, AllowRedirect: true, BatchSize: auth.MaxCreateCount,
 		Owner: make([]byte, maxOwnerSize), OwnerType: auth.OwnerTypeSet, OwnerSignature: make([]byte, maxAssertionSize),
-		NewOwnerSignatures: slices.Repeat([][]byte{make([]byte, maxProofSize/5+1)}, 5), Endorsement: &endorsement,
+		NewOwnerSignatures: slices.Repeat([][]byte{make([]byte, maxProofSize/5+1)}, 5), Endorsement: &endorsement, EndorsementPath: make([][32]byte, 6),
 		StepOptions: auth.StepOptions{IDStep: auth.KeysStep, IsTentative: true, HasLegacyLabel: true, IsNextGroupFull: true},
 	}).WithRoute(auth.Route{Group: topology.MaxGroupCount, Step: auth.KeysStep, BatchSize: auth.MaxCreateCount, NextGroup: topology.MaxGroupCount})
 	step.CredentialID = identifier

@@ -65,7 +65,7 @@ func TestPlacementServiceRefusesUnauthorizedAndMalformedCalls(t *testing.T) {
 		_, err := service.GetNamePage(t.Context(), &dilmunv1.GetNamePageRequest{PageId: codec.Marshal(format1.PageID{}), Attestation: attestation})
 		require.Equal(t, apierror.Unauthenticated, apiwire.DecodeError(err).Code)
 	}
-	_, err := service.EndorseStep(t.Context(), &dilmunv1.DecideStepRequest{})
+	_, err := service.EndorseSteps(t.Context(), buildClaims(nil))
 	require.Equal(t, apierror.Unauthenticated, apiwire.DecodeError(err).Code)
 	_, err = service.DecideStep(t.Context(), &dilmunv1.DecideStepRequest{})
 	require.Equal(t, apierror.Unauthenticated, apiwire.DecodeError(err).Code)
@@ -75,7 +75,7 @@ func TestPlacementServiceRefusesUnauthorizedAndMalformedCalls(t *testing.T) {
 	for _, route := range []*dilmunv1.Route{nil, {BatchSize: 1, BatchIndex: 1}, {BatchSize: 1, Step: 1 << 31}, {BatchSize: 1 << 31}} {
 		_, err := service.DecideStep(t.Context(), &dilmunv1.DecideStepRequest{Request: apiwire.EncodeCreateKeys(request), Route: route})
 		require.Equal(t, apierror.InvalidArgument, apiwire.DecodeError(err).Code, route)
-		_, err = service.EndorseStep(t.Context(), &dilmunv1.DecideStepRequest{Request: apiwire.EncodeCreateKeys(request), Route: route})
+		_, err = service.EndorseSteps(t.Context(), buildClaims(&dilmunv1.DecideStepRequest{Request: apiwire.EncodeCreateKeys(request), Route: route}))
 		require.Equal(t, apierror.InvalidArgument, apiwire.DecodeError(err).Code, route)
 	}
 	require.Zero(t, cluster.Groups[0].CountKeys())
