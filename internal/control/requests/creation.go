@@ -18,8 +18,9 @@ const (
 
 // exceedsCreationLimit reports whether a request must be refused before it reaches the log. One
 // that is pending or decided is never refused: it uses spare keys regardless, so its client must receive them.
+// A creation with two names is refused at the query of its label, because a later refusal would waste the steps in the other name's home.
 func (t *Tracker) exceedsCreationLimit(view *View, request *auth.Request) bool {
-	if request.Operation != auth.CreateKey || request.FindOnly {
+	if request.Operation != auth.CreateKey || request.FindOnly || request.StepOptions.IDStep > 0 && request.GetRoute().Step == 0 {
 		return false
 	}
 	backlog, awaitedKeyCount, keyCurve := 0, 0, request.Scheme.GetCurve()
@@ -40,5 +41,9 @@ func (t *Tracker) exceedsCreationLimit(view *View, request *auth.Request) bool {
 	if missingCount := awaitedKeyCount - view.State.CountFreeSlots(keyCurve); missingCount > 0 && view.State.CountRequiredSlots(request) > 0 {
 		backlog += missingCount * shardWeight / view.Topology.Settings.ShardSize
 	}
-	return backlog >= maxCreationBacklog && view.State.FindDecision(request) == nil
+	if backlog < maxCreationBacklog {
+		return false
+	}
+	decision := view.State.FindDecision(request)
+	return decision == nil || decision.Flags.IsOpen && request.StepOptions.Names == auth.LabelOnly
 }

@@ -131,3 +131,18 @@ func TestCreationGetsNoAnswerFromALogOfAnEarlierFormat(t *testing.T) {
 	tracker.Advance(view)
 	require.True(t, tracker.IsEmpty())
 }
+
+func TestCreationWithTwoNamesIsRefusedOnlyBeforeItsFirstStep(t *testing.T) {
+	var tracker Tracker
+	view := newView(t)
+	view.State.Shards = []*groupstate.Shard{{Curve: curve.Ed25519, SlotCount: shardSize}}
+	for number := range maxCreationBacklog {
+		tracker.Submit(view, newCreation(number, 1), func(Reply) { t.Error("a creation within the limit was refused") })
+	}
+	creation := &auth.Request{Operation: auth.CreateKey, RequestID: "signup", Label: "user", Scheme: keyid.Ed25519, Count: 1, ExpiresAtMS: 1000}
+	creation.Sign("cluster", "client", credentialKey)
+	var refusal error
+	tracker.Submit(view, creation.WithStepOptions(auth.StepOptions{Names: auth.LabelOnly, IsQuery: true}), func(reply Reply) { refusal = reply.Err })
+	require.Equal(t, apierror.Overloaded, apierror.GetCode(refusal))
+	tracker.Submit(view, creation.WithStepOptions(auth.StepOptions{IDStep: 1}), func(Reply) { t.Error("the last step was refused") })
+}
