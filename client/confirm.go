@@ -34,6 +34,7 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 	call := routing.Call[routing.Vote[keyReport]]{
 		Group: request.GetGroup(), HasAlternative: hasAlternative, IsSheddable: request.Operation == auth.CreateKey && request.GetRoute().Step == 0,
 		NeedsOtherGroups: request.Operation == auth.CreateKey,
+		IsCostly:         request.Operation == auth.CreateKey && !request.FindOnly && (request.HasTwoNames() && c.GetGroupCount() > 1 || request.GetRoute().Step > 0),
 		Send: func(ctx context.Context, node *routing.Node) (routing.Vote[keyReport], error) {
 			messages, attestation, err := send(ctx, node)
 			vote := routing.Vote[keyReport]{Digest: apiwire.DigestKeys(statement, messages), Attestation: attestation, Unattested: apiwire.DigestUnattested(messages)}

@@ -23,6 +23,8 @@ const (
 	memberTimeout = 30 * time.Second
 	// failoverDelay is the age at which an attempt is late.
 	failoverDelay = retry.MaxHedgeDelay
+	// costlyFailoverDelay covers a log entry in each of two groups, across regions.
+	costlyFailoverDelay = time.Second
 	// maxOverloadedCount is the number of Overloaded members at which their group counts as overloaded.
 	maxOverloadedCount = seat.Count - seat.Threshold
 )
@@ -48,6 +50,9 @@ type Call[Response any] struct {
 	// NeedsOtherGroups means that a member may be late, or report NoQuorum, because of another
 	// group. Such calls have their own budget, and that error does not count against the member.
 	NeedsOtherGroups bool
+	// IsCostly means that each member that is asked before the first response repeats steps in other groups.
+	// Until costlyFailoverDelay, the first one is then late only if it ignores its probes.
+	IsCostly bool
 	// InitialWidth is the number of members that are asked at once before the first response. Zero selects 1.
 	InitialWidth int
 	// Request may be nil. If it is a signature, the call may get Overloaded without an attempt while its group refuses others.
@@ -240,7 +245,11 @@ func (e *execution[Response]) startAttempts() {
 // markLateAttempts stops counting on the attempts in flight, which makes startAttempts replace them, if the budget
 // allows it. Its probes tell a slow group from one that is down, and show the next failover a member that answers.
 func (e *execution[Response]) markLateAttempts() {
+	isEarly := e.IsCostly && e.responseCount == 0 && time.Since(e.startTime) < costlyFailoverDelay
 	for index := range (e.running &^ e.late).All() {
+		if isEarly && !e.ignoresProbes(index) {
+			continue
+		}
 		if e.budget.TakeFailover() || e.NeedsOtherGroups && e.ignoresProbes(index) && e.router.GetBudget(e.Group).TakeFailover() {
 			e.late, e.isExtra = e.late.With(index), true
 		}

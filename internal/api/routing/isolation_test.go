@@ -125,3 +125,25 @@ func TestLookupOutlastsAShortPauseOfAnotherGroup(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestCostlyCallLeavesEarlyOnlyAMemberThatIgnoresProbes(t *testing.T) {
+	for isPaused, expected := range map[bool]time.Duration{false: 1200 * time.Millisecond, true: 600 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			router, startTime := newProbedRouter(t, 0, 0), time.Now()
+			if isPaused {
+				for number := range seat.Count {
+					router.GetNode(number).Cluster = pausedProbe{pauseTime: startTime, recoveryTime: startTime.Add(time.Hour)}
+				}
+			}
+			var attemptCount atomic.Int64
+			_, err := routing.Run(t.Context(), router, routing.Call[struct{}]{IsWrite: true, IsCostly: true, Send: func(ctx context.Context, node *routing.Node) (struct{}, error) {
+				if attemptCount.Add(1) == 1 {
+					return sendWithoutAnswer(ctx, node)
+				}
+				return struct{}{}, nil
+			}})
+			require.NoError(t, err)
+			require.Equal(t, expected, time.Since(startTime))
+		})
+	}
+}

@@ -40,7 +40,9 @@ func ListenKMS(address string, credentials kms.Credentials) (*KMSEndpoint, error
 
 func (e *KMSEndpoint) serveRequests(ctx context.Context, opener *Opener, registerer prometheus.Registerer, connections *connlimit.Limiter, logger *slog.Logger) error {
 	metrics := apihandler.NewMetrics(registerer, "dilmun_agent_kms")
-	refuse := func(writer http.ResponseWriter, _ *http.Request, failure *apierror.Error) { kms.WriteError(writer, failure) }
+	refuse := func(writer http.ResponseWriter, _ *http.Request, failure *apierror.Error) {
+		kms.WriteError(writer, failure)
+	}
 	handler := opener.deferHandler(refuse, func(*client.Agent) http.Handler {
 		return kms.NewHandler(kms.Config{Vault: opener.sdk.Load(), Credentials: e.credentials, RecordResult: metrics.RecordRequest, Admit: func(ctx context.Context) error {
 			connlimit.GetConn(ctx).MarkAuthenticated()

@@ -32,7 +32,9 @@ func buildSignedRequest(t testing.TB, change func(*sigv4.SignRequestInput, *v4.S
 }
 
 func TestSignatureMustBeFreshAndCoverTheRequest(t *testing.T) {
-	buildValid := func() *http.Request { return buildSignedRequest(t, func(*sigv4.SignRequestInput, *v4.SignerOptions) {}) }
+	buildValid := func() *http.Request {
+		return buildSignedRequest(t, func(*sigv4.SignRequestInput, *v4.SignerOptions) {})
+	}
 	requireRefusal := func(request *http.Request, expectedType string) {
 		t.Helper()
 		_, failure := testCredentials.verifyRequest(request, testBody, testTime)
