@@ -15,6 +15,13 @@ const (
 	invalidPageBurstTime   = 5 * time.Second
 )
 
+// Fetch asks for the page that follows Index.
+type Fetch struct {
+	_       struct{} `cbor:",toarray"`
+	Index   uint64
+	IsLarge bool
+}
+
 func (m *Member) describeLogs() catchup.Logs {
 	logs := catchup.Logs{OwnIndex: m.store.GetCertifiedIndex(), Reachable: m.peers.getReachable()}
 	logs.Voting = logs.Reachable.Filter(func(i seat.Index) bool { return m.peers.rows[i].IsVoting })
@@ -33,19 +40,19 @@ func (m *Member) advanceCatchUp() {
 		IsRefused: m.getRefusal() != "",
 	}, now)
 	if isDue {
-		m.sendMessage(source, &Message{FetchAfter: new(logs.OwnIndex), IsLargeFetch: m.fetcher.NeedsLargePage()})
+		m.sendMessage(source, &Message{FetchAfter: &Fetch{Index: logs.OwnIndex, IsLarge: m.fetcher.NeedsLargePage()}})
 	}
 }
 
-func (m *Member) servePage(to seat.Index, afterIndex uint64, isLarge bool) {
+func (m *Member) servePage(to seat.Index, fetch Fetch) {
 	if !m.authority.mayReceiveLog(to) {
 		return
 	}
 	readPage := m.store.ReadPageAfter
-	if isLarge {
+	if fetch.IsLarge {
 		readPage = m.store.ReadLargePageAfter
 	}
-	if page := readPage(afterIndex); page != nil {
+	if page := readPage(fetch.Index); page != nil {
 		m.sendMessage(to, &Message{Page: page})
 	}
 }

@@ -47,7 +47,7 @@ type Message struct {
 
 	// The fields below need the sender's current member key.
 	Log                *grouplog.Message           `cbor:"9,keyasint,omitempty"`
-	FetchAfter         *uint64                     `cbor:"10,keyasint,omitempty"`
+	FetchAfter         *Fetch                      `cbor:"10,keyasint,omitempty"`
 	RestartQuery       *startup.Query              `cbor:"11,keyasint,omitempty"`
 	RestartAnswer      *startup.Answer             `cbor:"12,keyasint,omitempty"`
 	Command            *groupstate.Command         `cbor:"13,keyasint,omitempty"`
@@ -65,8 +65,6 @@ type Message struct {
 	IndexQuery         *IndexQuery                 `cbor:"50,keyasint,omitempty"`
 	IndexAnswer        *IndexAnswer                `cbor:"51,keyasint,omitempty"`
 	CandidateSignature *rosterproof.ShareSignature `cbor:"222,keyasint,omitempty"`
-	// IsLargeFetch accompanies FetchAfter, and asks for a large page.
-	IsLargeFetch bool `cbor:"280,keyasint,omitempty"`
 	// IsClosed announces that the following silence is no stall. The connection outlasts a storage failure.
 	IsClosed bool `cbor:"42,keyasint,omitempty"`
 }
@@ -189,7 +187,7 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 			m.log.Receive(from, message.Log)
 		}
 	case message.FetchAfter != nil:
-		m.servePage(from, *message.FetchAfter, message.IsLargeFetch)
+		m.servePage(from, *message.FetchAfter)
 	case message.RestartQuery != nil:
 		m.answerRestartQuery(from, message.RestartQuery)
 	case message.RestartAnswer != nil:
