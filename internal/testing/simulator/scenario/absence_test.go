@@ -138,7 +138,7 @@ func TestStatusAfterAFailedReadReportsOnlyTheStorageFailure(t *testing.T) {
 	var fetch *simulator.Packet
 	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
 		if p.To == peer && message.Heartbeat != nil {
-			fetch, message.Heartbeat, message.FetchAfter = p, nil, new(peer.GetStatus().CertifiedIndex-1)
+			fetch, message.Heartbeat, message.FetchAfter = p, nil, &member.Fetch{Index: peer.GetStatus().CertifiedIndex - 1}
 		}
 		return fetch == nil
 	})
