@@ -12,7 +12,10 @@ head -c $((32 * key_count)) /dev/urandom | od -An -v -tx1 -w32 | tr -d ' ' | awk
   { printf "{\"scheme\": \"%s\", \"private_key\": \"%s\", \"label\": \"user-%d\"}\n", schemes[NR % 3 + 1], $1, NR }' >"$input"
 start_cluster --nodes "$node_count"
 
-start_import() { "$DILMUN" key import --file "$input" --json >"$output" & }
+start_import() {
+  : >"$output"
+  "$DILMUN" key import --file "$input" --json >"$output" &
+}
 wait_for_lines() { until (($(wc -l <"$output") >= $1)); do kill -0 $! && sleep 0.05; done; }
 
 start_ms=$(get_time_ms) start_cpu_ms=$(get_node_cpu_ms)
@@ -21,7 +24,6 @@ if [[ $mode == kills ]]; then
   wait_for_lines $((key_count / 3))
   kill -KILL $!
   wait $! 2>/dev/null || true
-  : >"$output"
   start_import
   for node in 0 1; do
     wait_for_lines $((key_count * (3 + node) / 6))
