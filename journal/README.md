@@ -138,6 +138,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Importing existing keys, and its review](key-import.md)
 - [Session keys](session-keys.md)
 - [Namespaces](namespaces.md)
+- [The KMS endpoint](kms-endpoint.md)
 - [Review of threshold ECDSA and of the client as coordinator](ecdsa-review.md)
 - [Review of the VOLE, the OTs and the tickets](ecdsa-review-vole-1.md)
 - [Second review of the VOLE, the OTs and the tickets](ecdsa-review-vole-2.md)
