@@ -10,6 +10,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"runtime"
 	"syscall"
@@ -45,7 +46,20 @@ func TestMain(m *testing.M) {
 	}
 }
 
+// downloadModules fetches what the tests build: this checkout, and the last release if the history has it.
+func downloadModules() error {
+	const script = `go mod download && cd .. && directory=$(mktemp -d) && trap 'rm -r "$directory"' EXIT &&
+		if git archive 9fe3d9d go.mod go.sum | tar -xC "$directory"; then go -C "$directory" mod download; fi`
+	if output, err := exec.Command("sh", "-c", script).CombinedOutput(); err != nil {
+		return fmt.Errorf("download the modules: %w\n%s", err, output)
+	}
+	return nil
+}
+
 func runSuite(m *testing.M) error {
+	if err := processtest.EnterNetworkNamespace(downloadModules); err != nil {
+		return err
+	}
 	directory, err := os.MkdirTemp("", "dilmun-test")
 	if err != nil {
 		return err
