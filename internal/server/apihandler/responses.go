@@ -9,8 +9,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
-// minUnreadTime is the age below which no response is aborted, so that clients that read do not abort each other's.
+// minUnreadTime is the age below which a response is aborted only for another credential's first, and never if it is
+// its own credential's last. So clients that read do not abort each other's.
 const minUnreadTime = time.Second
+
+// abortTimeout is the time that the handler of an aborted response has to return before its connection is closed.
+const abortTimeout = 2 * time.Second
 
 // AcquireResponseMemory counts a response that exceeds its request's slot until the client has read it. Such responses
 // get half of MaxSize, so that a client that reads none excludes no signature. A credential gets two thirds of what
@@ -41,8 +45,9 @@ func (t *ticket) addResponseSize(credentialID string, size int) error {
 	if ownSize+size > getLimit() && (ownSize == 0 || ownSize+size <= equalShare) {
 		for _, other := range slices.Clone(l.unread) {
 			// Aborted responses take memory until their handlers return, so they have a limit too.
-			if ownSize+size > getLimit() && l.responseSizes[other.credentialID] >= equalShare &&
-				time.Since(other.responseTime) >= minUnreadTime && l.abortedSize+other.responseSize <= l.MaxSize/4 {
+			otherSize := l.responseSizes[other.credentialID]
+			mayAbort := time.Since(other.responseTime) >= minUnreadTime || ownSize == 0 && otherSize > other.responseSize
+			if ownSize+size > getLimit() && otherSize >= equalShare && mayAbort && l.abortedSize+other.responseSize <= l.MaxSize/4 {
 				other.abortResponse()
 			}
 		}
@@ -63,8 +68,8 @@ func (t *ticket) abortResponse() {
 	t.removeUnread()
 	t.limiter.abortedSize += t.responseSize
 	_ = t.controller.SetWriteDeadline(time.Unix(1, 0)) // An error means that the connection is closed.
-	// A stream reset cannot reach a peer that reads nothing. Other credentials may share the connection, so it gets a long timeout.
-	t.abortTimer = time.AfterFunc(IOTimeout, func() {
+	// The stream reset waits only for the frame that is being written. A connection that cannot take it serves no other credential either.
+	t.abortTimer = time.AfterFunc(abortTimeout, func() {
 		if t.connection != nil {
 			t.connection.Close()
 		}

@@ -60,7 +60,7 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 	}
 	connlimit.GetConn(ctx).MarkAuthenticated()
 	credential, _ := request.FindCredential(current.Topology) // verifyCredential has found it.
-	if err := s.chargeBucket(credential, ctx.Value(queryKey{}) != nil); err != nil {
+	if err := s.chargeRequest(ctx, credential, request); err != nil {
 		if operation == auth.Sign {
 			s.rateLimitDenialCount.Add(1)
 		}
@@ -118,6 +118,23 @@ type queryKey struct{}
 
 // queryRateFactor lets every member of a group query both names of a request twice.
 const queryRateFactor = 4 * seat.Count
+
+// chargedCreationCount exceeds the creations that a node has in progress for credentials with a low limit.
+const chargedCreationCount = 1024
+
+// chargeRequest counts the further copies of a creation as queries. Each member that the client asks
+// sends some, which would take the tokens of the credential's other creations.
+func (s *Server) chargeRequest(ctx context.Context, credential *topology.Credential, request *auth.Request) error {
+	isQuery := ctx.Value(queryKey{}) != nil
+	if isQuery || credential.RateLimit == 0 || request.Operation != auth.CreateKey || request.FindOnly {
+		return s.chargeBucket(credential, isQuery)
+	}
+	err := s.chargeBucket(credential, s.chargedCreations.Contains(string(request.Signature)))
+	if err == nil {
+		s.chargedCreations.Add(string(request.Signature), struct{}{})
+	}
+	return err
+}
 
 // chargeRateLimit charges a signing request of a direct connection.
 func (s *Server) chargeRateLimit(credential *topology.Credential) error {

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
@@ -49,6 +51,8 @@ type Server struct {
 	metrics   *apihandler.Metrics
 	// buckets maps a rateLimit to its *rate.Limiter. It grows only with the limits that the operator has signed.
 	buckets sync.Map
+	// chargedCreations holds the credentials' signatures of the last creations that have taken a token.
+	chargedCreations *lru.Cache[string, struct{}]
 	// denialBuckets maps a credential ID to the *rate.Limiter of chargeDenial.
 	denialBuckets sync.Map
 	// resultSamples holds up to resultSampleCount samples, oldest first. It is never empty.
@@ -63,6 +67,7 @@ type Server struct {
 // New returns a server that is ready to handle requests.
 func New(config Config) *Server {
 	s := &Server{config: config, mux: http.NewServeMux(), metrics: apihandler.NewMetrics(config.Registerer, "dilmun_api")}
+	s.chargedCreations, _ = lru.New[string, struct{}](chargedCreationCount) // It fails only for a size below 1.
 	s.resultSamples.Store(&[]resultSample{{time: time.Now()}})
 	s.group, _ = topology.LocateNode(config.Node)
 	s.router = routing.NewRouter(routing.Config{Roots: config.Roots, Dialer: config.Dialer, GetTopology: config.Backend.GetTopology, AdoptTopology: config.Backend.AdoptTopology})

@@ -191,6 +191,27 @@ func TestForgedRequestsDoNotUseTheRateLimit(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestCopiesOfACreationTakeOneToken(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.StartCluster(t, 1)
+	keys := connectNode(t, cluster, 0)
+	cluster.PublishTopology(func(next *topology.Topology) { next.Credentials[0].RateLimit = 1 })
+	countRefusals := func(expiryStepMS int64) (refusalCount int) {
+		expiresAtMS := time.Now().Add(auth.MaxLifetime / 2).UnixMilli()
+		for index := range int64(20) {
+			request := signRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, ExpiresAtMS: expiresAtMS + index*expiryStepMS})
+			if _, err := keys.CreateKeys(t.Context(), apiwire.EncodeCreateKeys(request)); getCode(err) == apierror.RateLimited {
+				refusalCount++
+			} else {
+				require.NoError(t, err)
+			}
+		}
+		return refusalCount
+	}
+	require.Zero(t, countRefusals(0))
+	require.Positive(t, countRefusals(1), "each new statement must take a token")
+}
+
 func TestTopologyPassesBetweenGroups(t *testing.T) {
 	t.Parallel()
 	cluster := apitest.StartCluster(t, 3)
