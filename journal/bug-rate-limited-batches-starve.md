@@ -10,3 +10,16 @@ Batches that got `rate_limited` now continue one at a time. `TestRateLimitedBatc
 **A failed attempt.** Another model gave each `rate_limited` batch a random backoff of up to 6 s. In the finder's script, 3 of 6 creations failed with it and 3 of 6 without it, in one run each.
 By reading, the tokens go to the repetitions within each attempt, which ask the members that have answered again. A lock per client cannot help, because the script's calls are separate processes.
 Charging a repeated statement only once would let a credential exceed its limit. No fix is complete: at 1 request per second, one of 21 callers waits for longer than the 20 s after which a creation must end.
+
+**Charging a creation once** helps, and is kept. A batch took about 7 tokens per node, because each member that the client asks sends its own copies. Further copies of a statement now count as queries,
+so a credential can repeat one creation 28 times as often as its limit, without any effect (`TestCopiesOfACreationTakeOneToken`). These runs had 3 groups in one process, and 6 calls.
+
+| variant | keys per call | failed calls | duration |
+| --- | --- | --- | --- |
+| before | 42 | 1 of 6 | 112 s |
+| up to 16 creations wait for their tokens | 42 | 3 of the 4 that ended | over 150 s |
+| charged once | 42 | 0 of 36 | 46 to 66 s |
+| charged once | 80 | 2 of 24, with `no_quorum` at their first batch | 57 to 82 s |
+| charged once, and up to 12 wait | 80 | 7 of 36 | 62 to 87 s |
+
+Waiting makes members late, so the client asks more of them. A first batch is not repeated after its 35 s, and that case stays open.

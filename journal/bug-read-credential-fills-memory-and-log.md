@@ -21,5 +21,8 @@ Each unread request still holds a slot of the common 128 MiB. `TestUnreadRespons
 **Several credentials** could still use up the half. For a credential within its equal share, the node now aborts the oldest responses of those above it that have been unread for 1 s.
 `TestOldUnreadResponsesAreAbortedForAnotherCredential` failed before. The cost is that a slow reader can get `unavailable` while that memory is short.
 
-**Open.** Responses that are renewed every second are never aborted, and a connection that reads nothing keeps an aborted one for 10 s, within a limit of 32 MiB.
+**Renewed responses** were never aborted, and a connection that read nothing kept an aborted one for 10 s, within a limit of 32 MiB.
 The first version aborted at any age, and closed the connection after 100 ms. A reviewing model rejected it: busy honest clients would abort each other's responses, and a proxy's connection carries the signatures of all credentials.
+
+Now only a credential's first response aborts young ones, and only those of a credential that has several and more than its share. A connection is closed 2 s later, if it still has not taken the frame in progress.
+`TestUnreadResponsesOfSeveralCredentialsLeaveMemoryForOthers` failed before. With finite memory, 14 credentials that each hold a full page still fill the half. No second model has reviewed this.
