@@ -37,6 +37,11 @@ Each row is from the simulator's 43 load scenarios, with the rows above it. Seve
 
 A slow group with 20 clients still has little margin: after a surge, 1 of 16 seeds exceeds the p99 of 100 ms, before and after.
 
+## The timeout of an attempt
+
+It was 4 times the expected latency, without a bound, and so could exceed the deadline after slow signatures. Beside one signer that omits its round, 10 of 24 seeds of `TestCorruptSignersCauseNoRefusalUnderLoadWithBothSources`
+refused 1 to 8 requests before the checked time, and 9 of 12 before this rule. An attempt that waits for only some of its signers now has at most a round trip and 300 ms, and 0 of 24 seeds refuse any.
+
 ## Cost
 
 The first 1.65 s of an overload raise the latency to as much as 825 ms, where the excess was refused after 0.4 to 0.8 s. A burst within 0.5 s of a refusal is taken for retries.

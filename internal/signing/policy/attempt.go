@@ -202,7 +202,12 @@ func (m *Machine) getExpiryTime(a *attempt) (expiryTime time.Time, isExplained b
 	if slices.ContainsFunc(a.reports[:], func(report stallReport) bool { return report.isSilent }) {
 		return a.progressTime.Add(max(t.expected, retry.MinFailoverTimeout)), true
 	}
-	timeout := max(failoverFactor*t.expected, retry.MinFailoverTimeout) << a.request.timeoutCount
+	timeout := max(failoverFactor*t.expected, retry.MinFailoverTimeout)
+	// Slow signatures of the past must not let one signer withhold its round or its reply until the deadline.
+	if a.hasMissingRound() || a.getBlockers() != a.signers {
+		timeout = min(timeout, t.roundTrip+retry.MaxHedgeDelay)
+	}
+	timeout <<= a.request.timeoutCount
 	if slices.ContainsFunc(a.reports[:], func(report stallReport) bool { return report.missing != 0 && report.round == wire.RoundCommitment }) {
 		timeout = max(timeout, minSupplyTimeout)
 	}

@@ -25,6 +25,20 @@ func TestWaitingRequestIsRefusedOnlyAtItsDeadline(t *testing.T) {
 	require.Equal(t, apierror.Overloaded, f.finishes[0].Err.Code)
 }
 
+func TestSlowSignaturesOfThePastExcuseNoMissingRound(t *testing.T) {
+	f := newFixture()
+	f.estimates[keyid.ECDSA].addSample(time.Second, 0)
+	f.setCredits(keyid.ECDSA, 1)
+	a := f.startRequest(keyid.ECDSA)
+	f.sendReplies(a, a.Signers, wire.Message{Status: wire.StatusAccepted})
+	f.advanceTime(RequestTimeout / 4)
+	for reporter := range a.Signers.Without(0).All() {
+		f.reportStall(a, reporter, wire.RoundOpening, 0)
+	}
+	f.advanceTime(RequestTimeout / 4)
+	require.False(t, f.getLastAttempt().Signers.Has(0), "the request still waits for seat 0")
+}
+
 // countBurstRefusals sends a burst to a flow without credits.
 func (f *fixture) countBurstRefusals() int {
 	f.setCredits(keyid.Ed25519, 0)
