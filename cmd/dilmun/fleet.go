@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -46,7 +47,7 @@ func (c *fleetCommand) AfterApply(app *application) error {
 
 type hostListFlags struct {
 	Hosts string `required:"" type:"path" placeholder:"FILE" help:"The list of hosts, with lines of the form host,zone[,nodes]."`
-	Port  int    `default:"${default_port}" help:"The first port on each host. Each node takes 3."`
+	Port  *int   `placeholder:"PORT" help:"The first port on each host. Each node takes 3 (default: the fleet's lowest, or ${default_port})."`
 }
 
 func (f hostListFlags) computePlacements(manifest *provision.Manifest) ([]provision.Placement, error) {
@@ -54,7 +55,13 @@ func (f hostListFlags) computePlacements(manifest *provision.Manifest) ([]provis
 	if err != nil {
 		return nil, err
 	}
-	placements, err := manifest.ComputePlacements(entries, f.Port)
+	firstPort := provision.DefaultPort
+	if f.Port != nil {
+		firstPort = *f.Port
+	} else if len(manifest.Nodes) > 0 {
+		firstPort = slices.MinFunc(manifest.Nodes, func(a, b provision.ManifestNode) int { return a.Port - b.Port }).Port
+	}
+	placements, err := manifest.ComputePlacements(entries, firstPort)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Hosts, err)
 	}
