@@ -139,6 +139,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Session keys](session-keys.md)
 - [Namespaces](namespaces.md)
 - [The KMS endpoint](kms-endpoint.md)
+- [Querying the audit logs](audit-query.md)
 - [Review of threshold ECDSA and of the client as coordinator](ecdsa-review.md)
 - [Review of the VOLE, the OTs and the tickets](ecdsa-review-vole-1.md)
 - [Second review of the VOLE, the OTs and the tickets](ecdsa-review-vole-2.md)

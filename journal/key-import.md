@@ -32,3 +32,15 @@ A corrupt member can spoil each reservation. A client therefore makes one per mi
 
 The parsers use btcd's `hdkeychain` and Base58, and `cosmos/go-bip39`, whose word list is English only. btcd's `DecodeWIF` reduces a key above the group order without an error, so WIF uses only its checksum function.
 These inputs are refused because they are ambiguous: 32 bytes of Base58, which are usually a Solana address; the path `m` on Ed25519, for which SLIP-0010 and `solana-keygen` differ; a mnemonic without a path; a null owner.
+
+## Rate
+
+The goal of 2,000 keys/s is missed. `scripts/benchmark/import.sh` ran 3 times each on a shared machine of 32 cores, which also ran the importer:
+
+| keys, nodes | imported per second | repeated per second | nodes' CPU per key |
+| --- | --- | --- | --- |
+| 30,000 on 7 | 795 to 984 | 4,400 to 5,300 | 9.1 to 9.9 ms |
+| 100,000 on 28, with two members killed | 1,335 and 1,370; one run exceeded its 110 s | 4,700 and 5,400 | |
+
+A race in the script killed the importer at its start in those runs. The profile is flat: each key is one request, with its own entry, proof and attestations.
+The next step is one request for a reservation's whole batch, which needs one route for many labels.

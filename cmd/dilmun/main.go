@@ -48,6 +48,7 @@ type commandLine struct {
 	Fleet        fleetCommand        `cmd:"" help:"Provision and maintain a cluster on separate machines."`
 	Operator     operatorCommand     `cmd:"" help:"Make operator keys, and approve orders."`
 	Credential   credentialCommand   `cmd:"" help:"Add and revoke client credentials."`
+	Audit        auditCommand        `cmd:"" help:"Read the nodes' audit logs."`
 	Bench        benchCommand        `cmd:"" help:"Send open-loop load through the API, and verify every signature."`
 	CheckHistory checkHistoryCommand `cmd:"" help:"Check a history of bench against the promises."`
 	Version      versionCommand      `cmd:"" help:"Print the version."`

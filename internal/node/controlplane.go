@@ -222,7 +222,7 @@ func (n *node) recordRejoin(logIndex uint64) {
 
 func (n *node) publishTopology(signed *topology.Signed) {
 	if n.audit != nil {
-		n.audit.AppendTopology(signed.Topology)
+		n.audit.AppendTopology(signed)
 	}
 	n.identity.GetRoots().ReplaceCertificates(signed.CACertificates)
 	n.topology.Store(signed)

@@ -40,21 +40,21 @@ func (rules Rules) verifySignature(signer auth.Owner, statement, signature []byt
 	return nil
 }
 
-// checkAnySigner returns nil if one of signers made one of signatures, and otherwise the distinct reasons.
-func (rules Rules) checkAnySigner(signers [][]byte, statement []byte, signatures ...[]byte) error {
+// findSigner returns the first of signers that made one of signatures, and otherwise the distinct reasons.
+func (rules Rules) findSigner(signers [][]byte, statement []byte, signatures ...[]byte) (auth.Owner, error) {
 	var reasons []string
 	for _, signer := range signers {
 		for _, signature := range signatures {
 			err := rules.verifySignature(signer, statement, signature)
 			if err == nil {
-				return nil
+				return signer, nil
 			}
 			if !slices.Contains(reasons, err.Error()) {
 				reasons = append(reasons, err.Error())
 			}
 		}
 	}
-	return errors.New(strings.Join(reasons, "; "))
+	return nil, errors.New(strings.Join(reasons, "; "))
 }
 
 func newDenial(format string, args ...any) error {
@@ -64,30 +64,37 @@ func newDenial(format string, args ...any) error {
 // VerifyOwner checks OwnerSignature against owner, the key's current owner. StartRecovery needs the recovery
 // owner. Any other request succeeds if the key has no owner or the operation does not require one.
 func (rules Rules) VerifyOwner(r *auth.Request, clusterID string, owner auth.Owner) error {
+	_, err := rules.findOwner(r, clusterID, owner)
+	return err
+}
+
+// findOwner is VerifyOwner, and also returns the public key or passkey that has signed, if one is required.
+func (rules Rules) findOwner(r *auth.Request, clusterID string, owner auth.Owner) (auth.Owner, error) {
 	if !r.Operation.RequiresOwner() || len(owner) == 0 && r.Operation != auth.StartRecovery {
-		return nil
+		return nil, nil
 	}
 	set, err := owner.DecodeSet()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	signers, role := set.Owners, "current owner"
 	if r.Operation == auth.StartRecovery {
 		if len(set.RecoveryOwner) == 0 {
-			return newDenial("key %v has no recovery owner", r.KeyID)
+			return nil, newDenial("key %v has no recovery owner", r.KeyID)
 		}
 		signers, role = [][]byte{set.RecoveryOwner}, "recovery owner"
 	}
 	if len(r.OwnerSignature) == 0 {
-		return newDenial("key %v has an owner, so %v requires owner_signature", r.KeyID, r.Operation)
+		return nil, newDenial("key %v has an owner, so %v requires owner_signature", r.KeyID, r.Operation)
 	}
-	if err := rules.checkAnySigner(signers, r.BuildStatement(clusterID), r.OwnerSignature); err != nil {
+	signer, err := rules.findSigner(signers, r.BuildStatement(clusterID), r.OwnerSignature)
+	if err != nil {
 		if r.HasSessionCertificate() {
-			return newDenial("a session key may only sign, and %v needs the %s of key %v", r.Operation, role, r.KeyID)
+			return nil, newDenial("a session key may only sign, and %v needs the %s of key %v", r.Operation, role, r.KeyID)
 		}
-		return newDenial("owner_signature is not a signature of this request by the %s of key %v: %v", role, r.KeyID, err)
+		return nil, newDenial("owner_signature is not a signature of this request by the %s of key %v: %v", role, r.KeyID, err)
 	}
-	return nil
+	return signer, nil
 }
 
 // VerifyNewOwner checks that an authenticated request cannot lock its key: each public key or passkey
@@ -112,12 +119,12 @@ func (rules Rules) VerifyNewOwner(r *auth.Request, t *topology.Topology, current
 		if len(r.NewOwnerSignatures) == 0 {
 			return newDenial("%v requires new_owner_signatures, which proves that each new owner has its private key", r.Operation)
 		}
-		if err := rules.checkAnySigner([][]byte{signer}, statement, r.NewOwnerSignatures...); err != nil {
+		if _, err := rules.findSigner([][]byte{signer}, statement, r.NewOwnerSignatures...); err != nil {
 			return newDenial("new_owner_signatures holds no signature of this request by the new owner %.34x, whose type is %q: %v", signer, auth.Owner(signer).GetType(), err)
 		}
 	}
 	// A retained owner may be lost, or may never have signed, because its signature of the creation is optional.
-	if rules.checkAnySigner(next.Owners, statement, append(slices.Clip(r.NewOwnerSignatures), r.OwnerSignature)...) != nil {
+	if _, err := rules.findSigner(next.Owners, statement, append(slices.Clip(r.NewOwnerSignatures), r.OwnerSignature)...); err != nil {
 		return newDenial("none of the resulting owners has signed this request; add the signature of one to new_owner_signatures")
 	}
 	return nil
@@ -134,7 +141,7 @@ func VerifyCreation(r *auth.Request, clusterID string) error {
 	}
 	statement := r.BuildStatement(clusterID)
 	for index, signature := range r.NewOwnerSignatures {
-		if err := (Rules{}).checkAnySigner(set.ListSigners(), statement, signature); err != nil {
+		if _, err := (Rules{}).findSigner(set.ListSigners(), statement, signature); err != nil {
 			return newDenial("new_owner_signatures[%d] is no signature of this request by any element of owner: %v", index, err)
 		}
 	}

@@ -56,14 +56,15 @@ func (l *Log) AppendRejoin(logIndex uint64) {
 }
 
 // AppendTopology queues the differences from the last recorded topology without waiting for the audit disk.
-func (l *Log) AppendTopology(next *topology.Topology) {
-	previous := l.getCursor()
+func (l *Log) AppendTopology(signed *topology.Signed) {
+	previous, next := l.getCursor(), signed.Topology
 	if next.Version < previous.topology.Version {
 		return
 	}
 	var lines []changeLine
+	findApprovers := signed.NewApproverFinder(previous.topology)
 	for _, difference := range topology.ListDifferences(previous.topology, next) {
-		lines = append(lines, &topologyLine{newHeader(eventChangeTopology, time.Now()), next.Version, previous.topology.Version, difference})
+		lines = append(lines, &topologyLine{newHeader(eventChangeTopology, time.Now()), next.Version, previous.topology.Version, difference, findApprovers(difference)})
 	}
 	l.enqueueChanges(lines, previous.logIndex, next)
 }

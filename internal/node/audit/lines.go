@@ -7,6 +7,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/keyrecord"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
@@ -53,6 +54,8 @@ type signLine struct {
 	Path          string `json:"path,omitempty"`
 	Taproot       bool   `json:"taproot,omitempty"`
 	MerkleRoot    string `json:"merkle_root,omitempty"`
+	Owner         string `json:"owner,omitempty"`
+	SessionKey    string `json:"session_key,omitempty"`
 	Epoch         uint64 `json:"epoch"`
 	// Coordinator is a node number, or -1 if the client coordinated.
 	Coordinator int    `json:"coordinator"`
@@ -63,7 +66,7 @@ func newSignLine(r *signRecord, node int) signLine {
 	line := signLine{
 		header: newHeader(eventSign, r.time), Credential: r.CredentialID, RequestID: r.RequestID, KeyID: r.KeyID.String(),
 		MessageSHA256: hex.EncodeToString(r.MessageHash[:]), Epoch: r.Epoch, Coordinator: -1, Outcome: r.Outcome,
-		Taproot: r.Taproot, MerkleRoot: hex.EncodeToString(r.MerkleRoot),
+		Taproot: r.Taproot, MerkleRoot: hex.EncodeToString(r.MerkleRoot), Owner: hex.EncodeToString(r.Owner), SessionKey: hex.EncodeToString(r.SessionKey),
 	}
 	line.setOrigin(node, r.sequence)
 	if len(r.Path) > 0 {
@@ -86,6 +89,10 @@ type keyLine struct {
 	DeleteAtMS   int64  `json:"delete_at_ms,omitempty"`
 	PendingOwner string `json:"pending_owner,omitempty"`
 	RecoverAtMS  int64  `json:"recover_at_ms,omitempty"`
+	// These are set in a creation.
+	Label      string `json:"label,omitempty"`
+	Namespace  string `json:"namespace,omitempty"`
+	IsImported bool   `json:"imported,omitempty"`
 }
 
 // appendKeyLines appends one line for each key of change.
@@ -93,6 +100,9 @@ func appendKeyLines(lines []changeLine, logIndex uint64, change groupstate.KeyCh
 	line := keyLine{header: newHeader(eventCompleteDeletion, time.Now()), LogIndex: logIndex}
 	if request := change.Request; request != nil {
 		line.Event, line.Credential, line.RequestID = request.Operation.String(), request.CredentialID, request.RequestID
+		if request.Operation == auth.CreateKey {
+			line.Label, line.Namespace, line.IsImported = request.Label, request.Namespace, request.Import != nil
+		}
 	} else if change.IsCancelled && change.IsRecovery {
 		line.Event = eventAbortRecovery
 	} else if change.IsCancelled {
@@ -114,6 +124,7 @@ type topologyLine struct {
 	// PreviousVersion shows whether the node has skipped versions.
 	PreviousVersion uint64 `json:"previous_topology_version"`
 	topology.Difference
+	Approvers []string `json:"approvers,omitempty"`
 }
 
 // The causes of a skipLine.

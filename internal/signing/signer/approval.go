@@ -74,7 +74,7 @@ func (s *Signer) answerApprovalRequest(from seat.Index, m *wire.Message) {
 	_, serialSum := s.Ring.FindReplacedSeats(m.Request.KeyID.Shard, m.Epoch, m.Signers)
 	if err == nil && share.Epoch == m.Epoch && bytes.Equal(m.Payload, wire.AppendUint64s(nil, serialSum)) &&
 		m.Request.Validate() == nil && m.Request.CheckRole(s.GetTopology()) == nil {
-		if _, err := s.authorizeKey(m.Request, s.Scheduler.Now()); err == nil {
+		if _, _, err := s.authorizeKey(m.Request, s.Scheduler.Now()); err == nil {
 			status = wire.StatusAccepted
 		}
 	}

@@ -24,6 +24,8 @@ type AuditRecord struct {
 	MerkleRoot  []byte
 	Epoch       uint64
 	Coordinator wire.Origin
+	// Owner has signed the request, or the certificate of SessionKey. Each is nil unless it is verified.
+	Owner, SessionKey []byte
 	// Outcome is OutcomeSigned or the API error code of a denial.
 	Outcome string
 }

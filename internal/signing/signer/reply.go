@@ -1,10 +1,12 @@
 package signer
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -61,7 +63,12 @@ func encodeDenial(err error) []byte {
 
 func (s *Session) auditOutcome(outcome string) {
 	if audit := s.owner.Audit; audit != nil && !s.isEnded {
+		var sessionKey []byte
+		if certificate, _, isSession := auth.CutSessionCertificate(s.Request.OwnerSignature); isSession && s.keyOwner != nil {
+			sessionKey = bytes.Clone(certificate.PublicKey)
+		}
 		audit(AuditRecord{
+			Owner: s.keyOwner, SessionKey: sessionKey,
 			CredentialID: s.Request.CredentialID, RequestID: s.Request.RequestID, KeyID: s.Request.KeyID,
 			MessageHash: sha256.Sum256(s.Request.Message), Epoch: s.Epoch, Coordinator: s.id.origin, Outcome: outcome,
 			Path: s.Request.Path, Taproot: s.Request.Taproot, MerkleRoot: s.Request.MerkleRoot,

@@ -79,6 +79,8 @@ type Session struct {
 	receiveTime time.Time
 	keyRecord   []byte
 	credits     int
+	// keyOwner has signed the request, or the certificate of its session key.
+	keyOwner auth.Owner
 	// queue is nil unless the session has rounds and its start is verified. isWaiting holds until its admission, for which hasExpired is too late.
 	queue                 *admission.Queue
 	entry                 admission.Entry
@@ -163,12 +165,12 @@ func (s *Session) startAtEpoch() {
 		owner.Scheduler.AfterFunc(epochPollInterval, func() { s.RunTask(s.startAtEpoch) })
 		return
 	}
-	key, err := owner.authorizeKey(s.Request, now)
+	key, keyOwner, err := owner.authorizeKey(s.Request, now)
 	if err != nil {
 		s.DenyRequest(err)
 		return
 	}
-	if s.Share = share; s.start.AllowsLaterEpoch {
+	if s.Share, s.keyOwner = share, keyOwner; s.start.AllowsLaterEpoch {
 		s.Epoch = max(s.Epoch, share.Epoch)
 	}
 	switch {
@@ -191,26 +193,28 @@ func (s *Session) findRefusedSigners() seat.Set {
 }
 
 // authorizeKey checks the expiry, the key's namespace and state, and the signature of its owner or of a session key.
-func (s *Signer) authorizeKey(request *auth.Request, now time.Time) (keyring.Key, error) {
+// It also returns the owner that has signed.
+func (s *Signer) authorizeKey(request *auth.Request, now time.Time) (keyring.Key, auth.Owner, error) {
 	id := request.KeyID
 	if err := request.CheckExpiry(now); err != nil {
-		return keyring.Key{}, err
+		return keyring.Key{}, nil, err
 	}
 	key, err := s.Ring.FindKey(id)
 	current := s.GetTopology()
 	switch groups, scopeErr := current.Groups, request.CheckNamespace(current, key.Namespace); {
 	case int(id.Group) < len(groups) && groups[id.Group].IsSigningHeld:
-		return key, apierror.New(apierror.KeyDisabled, "group %d was recovered from its snapshots, and signs nothing until an operator runs `dilmun fleet resume-signing`", id.Group)
+		return key, nil, apierror.New(apierror.KeyDisabled, "group %d was recovered from its snapshots, and signs nothing until an operator runs `dilmun fleet resume-signing`", id.Group)
 	case err != nil:
-		return key, apierror.New(apierror.KeyNotFound, "key %v does not exist; check the ID and the cluster", id)
+		return key, nil, apierror.New(apierror.KeyNotFound, "key %v does not exist; check the ID and the cluster", id)
 	case scopeErr != nil:
-		return key, scopeErr
+		return key, nil, scopeErr
 	case key.State == keyring.KeyDeleted:
-		return key, apierror.New(apierror.KeyDeleted, "key %v is deleted", id)
+		return key, nil, apierror.New(apierror.KeyDeleted, "key %v is deleted", id)
 	case key.State != keyring.KeyEnabled:
-		return key, apierror.New(apierror.KeyDisabled, "key %v is disabled or scheduled for deletion; enable it to sign", id)
+		return key, nil, apierror.New(apierror.KeyDisabled, "key %v is disabled or scheduled for deletion; enable it to sign", id)
 	}
-	return key, s.sessionKeys.VerifySigner(request, current.ClusterID, key.Owner, key.GetSessionGeneration, now)
+	keyOwner, err := s.sessionKeys.VerifySigner(request, current.ClusterID, key.Owner, key.GetSessionGeneration, now)
+	return key, keyOwner, err
 }
 
 func (s *Session) startProtocol(key *keyring.Key) {

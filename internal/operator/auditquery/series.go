@@ -1,0 +1,159 @@
+package auditquery
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json/jsontext"
+	"encoding/json/v2"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+)
+
+const (
+	maxFormatVersion = 2
+	// batchSize lines travel together from a series' goroutine to the merge.
+	batchSize = 128
+	// maxLineSize exceeds a line with the old and new value of any topology.
+	maxLineSize = 8 << 20
+)
+
+// fileNamePattern matches the name of a series, and then a time of earlier releases, a number, or nothing for the current file.
+var fileNamePattern = regexp.MustCompile(`^(audit|changes|orders)(?:-(\d{4}-.*)|-(\d+))?\.jsonl$`)
+
+// line has the fields that the query reads, or that differ between the nodes' lines of one event.
+type line struct {
+	Version int       `json:"v"`
+	Time    time.Time `json:"time"`
+	Event   string    `json:"event"`
+	// Node and Sequence are 0 in version 1.
+	Node        int    `json:"node"`
+	Sequence    uint64 `json:"sequence"`
+	KeyID       string `json:"key_id"`
+	LogIndex    uint64 `json:"log_index"`
+	RequestID   string `json:"request_id"`
+	Epoch       uint64 `json:"epoch"`
+	Coordinator int    `json:"coordinator"`
+	// Fields has all others.
+	Fields jsontext.Value `json:",embed"`
+}
+
+// series is the files of one name in one directory, oldest first.
+type series struct {
+	directory string
+	paths     []string
+	batches   chan []line
+	// lines is the rest of the batch that the merge has received.
+	lines []line
+
+	// The series' goroutine owns these until it has closed batches.
+	lastSign   line
+	changeRuns []sequenceRun
+	nodes      map[int]bool
+}
+
+// findSeries searches each root at any depth.
+func findSeries(roots []string) (all []*series, err error) {
+	byName := map[string]*series{}
+	for _, root := range roots {
+		hasFile := false
+		// The separator makes WalkDir follow a root that is a symbolic link.
+		err := filepath.WalkDir(root+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() || !fileNamePattern.MatchString(entry.Name()) {
+				return err
+			}
+			name := filepath.Join(filepath.Dir(path), fileNamePattern.FindStringSubmatch(entry.Name())[1])
+			if byName[name] == nil {
+				byName[name] = &series{directory: filepath.Dir(path), batches: make(chan []line, 1), nodes: map[int]bool{}}
+				all = append(all, byName[name])
+			}
+			byName[name].paths, hasFile = append(byName[name].paths, path), true
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		} else if !hasFile {
+			return nil, fmt.Errorf("%s has no audit.jsonl, changes.jsonl or orders.jsonl, and no rotated file of these, at any depth", root)
+		}
+	}
+	for _, s := range all {
+		slices.SortFunc(s.paths, func(a, b string) int { return cmp.Compare(buildSortKey(a), buildSortKey(b)) })
+		s.paths = slices.Compact(s.paths)
+	}
+	return all, nil
+}
+
+func buildSortKey(path string) string {
+	switch parts := fileNamePattern.FindStringSubmatch(filepath.Base(path)); {
+	case parts[2] != "":
+		return "0" + parts[2]
+	case parts[3] != "":
+		return fmt.Sprintf("1%20s", parts[3])
+	}
+	return "2"
+}
+
+// readFiles sends the lines that concern q, reports the gaps among sign lines, and closes batches.
+func (s *series) readFiles(ctx context.Context, q *query) error {
+	defer close(s.batches)
+	for _, path := range s.paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(s.readLines(ctx, q, path, file), file.Close()); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func (s *series) readLines(ctx context.Context, q *query, path string, file io.Reader) error {
+	scanner := bufio.NewScanner(file)
+	scanner.Buffer(make([]byte, 32<<10), maxLineSize)
+	var batch []line
+	sendBatch := func() {
+		select {
+		case s.batches <- batch:
+		case <-ctx.Done():
+		}
+		batch = make([]line, 0, batchSize)
+	}
+	for number := 1; ctx.Err() == nil && scanner.Scan(); number++ {
+		var next line
+		// A power cut can leave NUL bytes, and an editor a byte order mark.
+		text := bytes.Trim(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")), "\x00 \t")
+		switch err := json.Unmarshal(text, &next); {
+		case len(text) == 0:
+		case next.Version > maxFormatVersion:
+			return fmt.Errorf("line %d has the format version %d, expected at most %d; use a later release", number, next.Version, maxFormatVersion)
+		case err != nil || next.Version < 1 || next.Time.IsZero() || next.Event == "" || next.Node < 0:
+			q.reportGap(time.Time{}, time.Time{}, "%s: line %d is not a whole line of an audit log", path, number)
+		default:
+			s.checkSequence(q, &next)
+			if next.Event != eventSkipChanges && (q.KeyID == "" || next.KeyID == q.KeyID) {
+				if batch = append(batch, next); len(batch) == batchSize {
+					sendBatch()
+				}
+			}
+		}
+	}
+	sendBatch()
+	return cmp.Or(scanner.Err(), ctx.Err())
+}
+
+// fillLines reports whether the series has another line.
+func (s *series) fillLines() bool {
+	for isOpen := true; isOpen && len(s.lines) == 0; {
+		s.lines, isOpen = <-s.batches
+	}
+	return len(s.lines) > 0
+}
