@@ -838,3 +838,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | The same | `TestTransferAppliesOnlyInAnEntryOfTheCurrentFormat`, `TestTransferNeedsThePresentConsentOfItsOperators` become the tests of `consent_test.go` and `groupstate/topology_test.go`. Renamed and ported: `TestBackupWithUnsentReplacementsCertifiesNoReplacedMachine`, `TestLaterOrderSkipsAnUnstartedGroupAfterAnUndoneOrderForItsMember`, `TestOldGroupsKnowAnAddedGroupBeforeItHasAKey`, `TestRestoredDirectoryWithASavedOrderReachesNodesOfANewCA`, `TestRevocationOfADiscardedCredentialHidesNoResolutionFromTheLog`. The simulator's `UpdateTopology` derives signed orders from the changed document, and `HasTopology` compares orders too. `TestRemedyOfOneMemberSelectsNoOldRoster` tests `fetchOrderRosters` alone. `TestMemberWithoutFilesStopsSigningAtALaterTopology` moves the root or readmits a node, because no other version exists without a quorum. `TestOperatorCannotVoidHerRemovalByRevoking` expects that the revocation is ignored, not refused. In `TestPartialRevocationOfAReplacedOperatorBlocksNoOther`, `fleet push` names the dropped revocation in a warning, and no longer fails. `TestFirstKeyOfAnAddedGroupNeedsNoOtherGroup` must pass. | Only the root must know an added group before its first key; otherwise as strict. A second model checked it. |
 | | `./test` runs in a private network namespace. Before, the isolating tests put their packet filter rules, for their own ports, on the host. | No test changes. |
 | "Change a test: unread responses must leave memory for others" | `TestUnreadResponsesOfSeveralCredentialsLeaveMemoryForOthers` must pass. | Stricter; the same load. |
+| "Change tests: follow two signatures that the audit log needs" | The tests of `node/audit` pass `AppendTopology` a `Signed`, and `sessionCase.verifyRequest` drops the new first result of `VerifySigner`. | The same steps and assertions. |

@@ -52,7 +52,8 @@ func (c *sessionCase) signRequest() {
 }
 
 func (c *sessionCase) verifyRequest(verifier *ownership.SessionVerifier) error {
-	return verifier.VerifySigner(&c.request, c.clusterID, c.owner, func() []byte { return c.generation }, c.now)
+	_, err := verifier.VerifySigner(&c.request, c.clusterID, c.owner, func() []byte { return c.generation }, c.now)
+	return err
 }
 
 func listSessionKeys(t testing.TB) map[string]crypto.Signer {

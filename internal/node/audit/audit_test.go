@@ -128,7 +128,7 @@ func TestRestartRecordsOnlyTheChangesThatTheLogLacks(t *testing.T) {
 	config := newConfig(t.TempDir())
 	changes := []groupstate.KeyChange{{Keys: []keyring.Key{{ID: testRecord.KeyID, State: keyring.KeyDeleted}}}}
 	log := Open(config)
-	log.AppendTopology(config.Topology)
+	log.AppendTopology(&topology.Signed{Topology: config.Topology})
 	log.AppendKeyChanges(5, changes, false)
 	log.Close()
 
@@ -136,7 +136,7 @@ func TestRestartRecordsOnlyTheChangesThatTheLogLacks(t *testing.T) {
 	config.Topology = &topology.Topology{ClusterID: "test", Version: 2, Settings: topology.Settings{ShardSize: 8}}
 	for _, expectedCount := range []uint64{2, 0} {
 		log = Open(config)
-		log.AppendTopology(config.Topology)
+		log.AppendTopology(&topology.Signed{Topology: config.Topology})
 		log.AppendKeyChanges(5, changes, true)
 		log.AppendKeyChanges(6, changes, true)
 		log.Close()

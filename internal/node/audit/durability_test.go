@@ -83,7 +83,7 @@ func TestPowerCutLosesOnlyTheLastSignLines(t *testing.T) {
 		log.replaceOpenFile(disk.openForAppending)
 		log.fileSystem = disk
 		config.Topology = &topology.Topology{ClusterID: "test", Version: 2, Settings: topology.Settings{ShardSize: 8}}
-		log.AppendTopology(config.Topology)
+		log.AppendTopology(&topology.Signed{Topology: config.Topology})
 		for _, logIndex := range []uint64{5, 6} {
 			log.AppendKeyChanges(logIndex, testChanges, false)
 			log.Flush()
@@ -96,7 +96,7 @@ func TestPowerCutLosesOnlyTheLastSignLines(t *testing.T) {
 
 		// The member's snapshot includes entry 5.
 		log = Open(config)
-		log.AppendTopology(config.Topology)
+		log.AppendTopology(&topology.Signed{Topology: config.Topology})
 		log.AppendKeyChanges(6, testChanges, true)
 		log.AppendKeyChanges(7, testChanges, true)
 		log.Close()

@@ -45,7 +45,7 @@ func newSmallConfig(t *testing.T) Config {
 func TestSigningDeletesNoChangeOrOrder(t *testing.T) {
 	config := newSmallConfig(t)
 	log := Open(config)
-	log.AppendTopology(&topology.Topology{ClusterID: "test", Version: 2, Settings: topology.Settings{ShardSize: 8}})
+	log.AppendTopology(&topology.Signed{Topology: &topology.Topology{ClusterID: "test", Version: 2, Settings: topology.Settings{ShardSize: 8}}})
 	log.AppendKeyChanges(5, testChanges, false)
 	appendSignRecords(log, 9000)
 	log.Close()
@@ -101,7 +101,7 @@ func TestChangesOfKeysDeleteNoOrder(t *testing.T) {
 	config := newSmallConfig(t)
 	config.MaxChangeFileCount = 2
 	log := Open(config)
-	log.AppendTopology(&topology.Topology{ClusterID: "test", Version: 2, Settings: topology.Settings{ShardSize: 8}})
+	log.AppendTopology(&topology.Signed{Topology: &topology.Topology{ClusterID: "test", Version: 2, Settings: topology.Settings{ShardSize: 8}}})
 	const changeCount = 20000
 	for logIndex := range uint64(changeCount) {
 		log.AppendKeyChanges(logIndex+1, testChanges, false)

@@ -118,17 +118,17 @@ func TestReversedTopologyChangeSurvivesACrash(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				config, store := newConfig(t.TempDir()), newStore(t)
 				stalled := startStalledProcess(t, config, store)
-				stalled.AppendTopology(newTopology(2, 77))
+				stalled.AppendTopology(&topology.Signed{Topology: newTopology(2, 77)})
 				time.Sleep(stallTime)
 				// This commit stores the reversal, before or after the log learns of it.
 				if isReversalCommitted {
-					stalled.AppendTopology(newTopology(3, 0))
+					stalled.AppendTopology(&topology.Signed{Topology: newTopology(3, 0)})
 				}
 				stalled.storeSnapshot()
 
 				for range 2 {
 					restarted := startProcess(t, Open(config), store)
-					restarted.AppendTopology(newTopology(3, 0))
+					restarted.AppendTopology(&topology.Signed{Topology: newTopology(3, 0)})
 					restarted.Close()
 					require.Equal(t, []string{"2 77", "3 0"}, listLines(t, config.Directory, OrderFileName, "topology_version", "new"))
 				}
@@ -183,7 +183,7 @@ func TestMissingChangesAreMarked(t *testing.T) {
 		stalled.queuedChangeCount = maxQueuedChanges
 		stalled.AppendKeyChanges(5, testChanges, false)
 		stalled.AppendKeyChanges(6, []groupstate.KeyChange{testChanges[0], testChanges[0]}, false)
-		stalled.AppendTopology(newTopology(2, 77))
+		stalled.AppendTopology(&topology.Signed{Topology: newTopology(2, 77)})
 		stalled.storeSnapshot()
 		require.EqualValues(t, 3, stalled.GetDroppedCount())
 
@@ -210,7 +210,7 @@ func TestSpoolAndCursorOfAnEarlierReleaseAreRead(t *testing.T) {
 	for range 2 {
 		require.NoError(t, os.WriteFile(config.SpoolPath, spool, 0o600))
 		started := startProcess(t, Open(config), newStore(t))
-		started.AppendTopology(newTopology(2, 77))
+		started.AppendTopology(&topology.Signed{Topology: newTopology(2, 77)})
 		started.AppendKeyChanges(5, testChanges, true)
 		started.Close()
 		require.Equal(t, []string{"disable_key 5", "change_topology 77"}, listLines(t, config.Directory, FileName, "event", "log_index", "new"))
