@@ -133,6 +133,9 @@ func (m *Member) receivePresence(from seat.Index) {
 	presence, statement, now := &p.Presence, &p.Presence.Statement, m.getUptime()
 	isDated := presence.EchoBootID == m.bootID && presence.Echo >= m.openedAt
 	delay := now - min(presence.Echo, now)
+	if isDated {
+		m.peers.recordRoundTrip(from, delay)
+	}
 	tracker.AddClock(from, p.ClockMS, statement, delay, isDated)
 	if !m.isWitness(from) || !m.authority.getRoster().Keys[from].IsProvenBy(p.provenKeys) {
 		// A member that lags cannot check its peers' keys, and its own admission gives it nothing from them.

@@ -38,12 +38,14 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 	}
 	if record := effects.Record; record != nil {
 		subject := record.Plan.Subject
-		m.vault.ObserveRecord(subject.Shard, m.config.Ring.IsServing() && !m.fetcher.IsFetchingBacklog(m.getUptime()))
+		isApplyImminent := m.config.Ring.IsServing() && !m.fetcher.IsFetchingBacklog(m.getUptime())
+		m.vault.ObserveRecord(subject.Shard, isApplyImminent)
 		if subject.IsKeygen() {
 			m.counters.GeneratedKeys += uint64(subject.SlotCount)
 			m.participant.ObserveGeneration(record)
 		} else {
 			m.supervisor.ObserveRefresh(m.state, &record.Plan, m.getSeatsRunningAt(m.state.Shards[subject.Shard].RefreshedAtMS), m.getCurrentSeats(), m.getUptime())
+			m.hasNewHold = isApplyImminent && m.vault.HoldShard(subject.Shard, m.getUptime()+maxSwitchDelay) || m.hasNewHold
 			m.counters.RefreshedKeys += uint64(subject.SlotCount)
 		}
 	}

@@ -107,6 +107,10 @@ type replica struct {
 	sourcesNeededAt time.Duration
 	// isWithinReserve is the last result of measureFreeSpace.
 	isWithinReserve bool
+	// hasNewHold is true until the peers have been told of the last record that the vault holds.
+	hasNewHold bool
+	// holdCheckedAt is the uptime of the last advanceEpochSwitches with a held shard.
+	holdCheckedAt time.Duration
 	// hasAppliedTick is false until this process applies a tick that is no replay.
 	hasAppliedTick bool
 	issuedReceipts [seat.Count]issuedReceipt
@@ -258,7 +262,7 @@ func (m *Member) isDue(dueAt *time.Duration, interval time.Duration) bool {
 // IsIdle reports whether the next Tick may wait for IdleTickInterval. Timer wake-ups
 // are most of an idle node's CPU time.
 func (m *Member) IsIdle() bool {
-	return m.replica != nil && m.log.IsIdle() && m.describeLogs().GetPeersAhead() == 0 && !m.vault.HasMissing() &&
+	return m.replica != nil && m.log.IsIdle() && m.describeLogs().GetPeersAhead() == 0 && !m.vault.HasMissing() && m.vault.CountHeldShards() == 0 &&
 		!m.keys.IsRotating() && !m.scrubber.isRequested() && !m.hasShareQuery() && !m.state.NeedsNewMemberKey(m.config.Seat) &&
 		m.requests.IsEmpty() && (m.leadership == nil || len(m.leadership.drivers) == 0 && !m.leadership.collector.IsRunning())
 }
@@ -325,6 +329,9 @@ func (m *Member) Flush() (hasMore bool, err error) {
 	m.advanceBackfill()
 	m.retention.observeState(m.state, m.getUptime())
 	m.publishAuthority()
+	if err := m.advanceEpochSwitches(); err != nil {
+		return false, err
+	}
 	if !m.fetcher.IsFetchingBacklog(m.getUptime()) {
 		m.vault.ApplyNextShard()
 	}
@@ -335,8 +342,9 @@ func (m *Member) Flush() (hasMore bool, err error) {
 	}
 	m.advanceShareSurvey()
 	m.advanceRestartCheck()
-	if m.IsProven() && m.vault.IsSettled() && m.settledIndex < m.state.Index {
-		m.settledIndex = m.state.Index
+	settledIndex, isSettled := m.vault.GetSettledIndex()
+	if m.IsProven() && m.settledIndex < settledIndex {
+		m.settledIndex = settledIndex
 		m.sendHeartbeats()
 	}
 	m.advanceSnapshots()
@@ -352,5 +360,5 @@ func (m *Member) Flush() (hasMore bool, err error) {
 		return false, err
 	}
 	return len(m.outbox) > 0 || m.leadership != nil && m.leadership.hasInput || m.state.Index < m.store.GetCertifiedIndex() ||
-		!m.vault.IsSettled() && !m.fetcher.IsFetchingBacklog(m.getUptime()), nil
+		!isSettled && !m.fetcher.IsFetchingBacklog(m.getUptime()), nil
 }

@@ -20,6 +20,12 @@ type peer struct {
 	runningSince time.Duration
 	// acknowledgedAt is when the peer last reported that it hears this member, or connectedAt if that is later.
 	acknowledgedAt time.Duration
+	// peakRoundTrip is that of the heartbeat which arrived at peakAt.
+	peakRoundTrip, peakAt time.Duration
+	// upToDateUntil is twice maxSwitchDelay after the peer last reported that it lacks no entry.
+	upToDateUntil time.Duration
+	// soleWaitEnd is when the peer has its whole budget for delaying a switch again.
+	soleWaitEnd time.Duration
 	// openAt is when the peer last counted as running or open.
 	openAt time.Duration
 	// closedAt is when the peer last reported that it has closed its stores, or 0.
@@ -75,6 +81,9 @@ func (t *peerTable) recordHeartbeat(envelope Envelope, heartbeat *Heartbeat, was
 		if p.connectedAt = now; p.BootID != 0 {
 			p.unstableUntil = now + refresh.ExclusionTime
 		}
+	}
+	if heartbeat.State == StateCurrent || heartbeat.State == StateRepairing {
+		p.upToDateUntil = now + 2*maxSwitchDelay
 	}
 	p.Heartbeat, p.provenKeys, p.receivedAt = *heartbeat, envelope.ProvenKeys, now
 	return true

@@ -66,7 +66,7 @@ func (m *Member) getOwnStatus() SeatStatus {
 	status := SeatStatus{State: StateRejoining}
 	if m.replica != nil {
 		epochCount, repairCount := m.vault.CountPendingEpochs(), len(m.vault.ListMissing())+len(m.vault.ListUnregistered())
-		status.PendingUpdates = epochCount + repairCount
+		status.PendingUpdates = epochCount + m.vault.CountHeldShards() + repairCount
 		lag, unrefutedLag := m.fetcher.GetLag(m.describeLogs()), m.getUnrefutedLag()
 		switch {
 		case m.fetcher.IsBehind(lag, m.getUptime()) || unrefutedLag > 0 && m.IsProven():

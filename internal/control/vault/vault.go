@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
@@ -58,13 +59,15 @@ type Vault struct {
 	// pending holds the shards that have records to apply, and missing those
 	// that only a repair can bring to the current epoch.
 	pending, missing map[uint32]bool
+	// held has the deadlines of the pending shards whose previous shares still serve.
+	held map[uint32]time.Duration
 	// AppliedEpochs counts the epochs applied since Open.
 	AppliedEpochs uint64
 }
 
 // Open reads the shard files and gives the current ones to the key ring.
 func Open(config Config) *Vault {
-	v := &Vault{Config: config, pending: map[uint32]bool{}, missing: map[uint32]bool{}}
+	v := &Vault{Config: config, pending: map[uint32]bool{}, missing: map[uint32]bool{}, held: map[uint32]time.Duration{}}
 	erase.Call(v.readShards)
 	return v
 }
@@ -181,6 +184,7 @@ func (v *Vault) ObserveRecord(number uint32, isApplyImminent bool) {
 		return
 	}
 	delete(v.missing, number)
+	delete(v.held, number)
 	if v.pending[number] || !isApplyImminent {
 		v.Ring.DropShares(number)
 	}
@@ -224,11 +228,13 @@ func (v *Vault) getLag(number uint32) uint64 {
 	return epoch - min(epoch, v.getLocal(number).epoch)
 }
 
-// CountPendingEpochs returns the number of records to apply.
+// CountPendingEpochs returns the number of records to apply, without those of held shards.
 func (v *Vault) CountPendingEpochs() int {
 	count := 0
 	for number := range v.pending {
-		count += int(v.getLag(number))
+		if !v.isHeld(number) {
+			count += int(v.getLag(number))
+		}
 	}
 	return count
 }
@@ -279,10 +285,11 @@ func (v *Vault) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, erro
 // ApplyNextShard applies the records of the pending shard that has the fewest, so
 // that a running refresh does not wait for a catch-up.
 func (v *Vault) ApplyNextShard() {
-	if v.IsSettled() {
+	numbers := slices.DeleteFunc(slices.Sorted(maps.Keys(v.pending)), v.isHeld)
+	if len(numbers) == 0 {
 		return
 	}
-	number := slices.MinFunc(slices.Sorted(maps.Keys(v.pending)), func(a, b uint32) int { return int(v.getLag(a)) - int(v.getLag(b)) })
+	number := slices.MinFunc(numbers, func(a, b uint32) int { return int(v.getLag(a)) - int(v.getLag(b)) })
 	erase.Call(func() { v.advanceShard(number) })
 }
 
