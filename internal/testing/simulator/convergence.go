@@ -23,7 +23,7 @@ func (g *Group) IsConverged() bool {
 	}
 	for _, node := range g.Nodes {
 		status := node.GetStatus()
-		if status.Leader != leader || status.CertifiedIndex != state.Index || status.WaitingFor != "" || slices.ContainsFunc(status.Alerts, isFaultAlert) ||
+		if status.Leader != leader || status.CertifiedIndex != state.Index || status.WaitingFor != "" || status.Seats[node.Seat].PendingUpdates > 0 || slices.ContainsFunc(status.Alerts, isFaultAlert) ||
 			min(status.SpareEd25519Keys, status.SpareSecp256k1Keys) <= (settings.SpareShards-1)*settings.ShardSize ||
 			slices.ContainsFunc(status.Seats[:], func(s member.SeatStatus) bool { return s.State != member.StateCurrent }) {
 			return false
