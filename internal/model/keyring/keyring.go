@@ -172,6 +172,13 @@ func (r *Ring) HasAllKeys() bool {
 	return r.isServing && !r.isUnproven
 }
 
+// LacksShares reports whether this member cannot sign, or cannot for more than 1 in 1,000 shards.
+func (r *Ring) LacksShares() bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return !r.isServing || (len(r.keys)-len(r.shares))*1000 > len(r.keys)
+}
+
 // SetUnproven publishes whether the member's disk may have been restored.
 func (r *Ring) SetUnproven(isUnproven bool) { r.applyChange(func() { r.isUnproven = isUnproven }) }
 

@@ -234,10 +234,13 @@ func (s *Coordinator) HandleMessage(from seat.Index, m *wire.Message) {
 		if (m.Kind == wire.KindOffer || m.Kind == wire.KindReply && len(offer) > 0) && !s.protocols[m.Scheme].receiveOfferLocked(from, offer) {
 			s.Counters.InvalidMessages.Add(1)
 		}
+		if m.Kind == wire.KindReply && m.Scheme == keyid.ECDSA && m.Status == wire.StatusRetry {
+			s.getECDSA().pool.dropEarlierOffers(from, s.now)
+		}
 		s.handleEventLocked(policy.Message{From: from, Message: m})
 		// Each connection and each request brings a reply or a new round trip, and the latter may change the signers.
 		if m.Kind == wire.KindProbeReply || m.Kind == wire.KindReply {
-			s.protocols[keyid.ECDSA].(*ecdsaProtocol).scheduleRefillLocked()
+			s.getECDSA().scheduleRefillLocked()
 		}
 	})
 }
@@ -255,6 +258,16 @@ func (s *Coordinator) sendMessage(to seat.Index, m *wire.Message, attemptID uint
 func (s *Coordinator) RecordSendFailure(to seat.Index) {
 	s.handleEvent(policy.Disconnection{Member: to})
 }
+
+// SetDegraded says whether to prefer the other members to one. See policy.Condition.
+func (s *Coordinator) SetDegraded(member seat.Index, isDegraded bool) {
+	s.updateState(func() {
+		s.handleEventLocked(policy.Condition{Member: member, IsDegraded: isDegraded})
+		s.getECDSA().scheduleRefillLocked()
+	})
+}
+
+func (s *Coordinator) getECDSA() *ecdsaProtocol { return s.protocols[keyid.ECDSA].(*ecdsaProtocol) }
 
 // FlagSigners avoids and reports members that sent provably invalid data.
 func (s *Coordinator) FlagSigners(faultySigners seat.Set, cause string) {

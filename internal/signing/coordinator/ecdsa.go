@@ -95,7 +95,13 @@ func (p *ecdsaProtocol) identifyFaultySigners(_, _ *attempt) seat.Set { return 0
 func (p *ecdsaProtocol) receiveOfferLocked(from seat.Index, payload []byte) (isValid bool) {
 	var offer wire.ECDSAOffer
 	if isValid = wire.DecodeFixed(payload, &offer); isValid {
-		p.pool.addOffer(from, &offer)
+		p.pool.addOffer(from, &offer, p.owner.now)
+		// A member is busy, and learns of each refresh from its own log.
+		if p.owner.local == nil {
+			p.pool.dropEarlierOffers(from, p.owner.now.Add(-maxEarlierOfferAge))
+		} else {
+			p.pool.dropEarlierOffers(from, p.owner.now)
+		}
 	}
 	return isValid
 }

@@ -168,6 +168,10 @@ func (p *frostProtocol) receiveOfferLocked(from seat.Index, payload []byte) (isV
 	if !batch.Decode(payload) {
 		return false
 	}
+	if known := p.pools[from].bootID; known != 0 && !isSameBoot(known, batch.BootID) {
+		p.owner.getECDSA().pool.dropMember(from)
+		p.owner.getECDSA().scheduleRefillLocked()
+	}
 	for _, served := range p.pools[from].addBatch(&batch, p.owner.getActiveGeneration()) {
 		a := served.waiter
 		a.state.(*frostAttempt).offers[a.signers.GetPosition(from)], a.awaited = served.offer, a.awaited.Without(from)

@@ -1,33 +1,49 @@
 package coordinator
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// offerStack holds the values of one signer's latest series. The newest is used first.
-type offerStack[Value any] struct {
+// maxEarlierOfferAge bounds how long a client keeps offers from before a refresh. They serve every other
+// shard, and a full group refreshes one every few seconds, so dropping all would waste half of a light client's VOLEs.
+const maxEarlierOfferAge = time.Minute
+
+// isSameBoot reports whether two series, or two boot IDs of nonces, are from one process. Both count up from a random number.
+func isSameBoot(a, b uint64) bool { return min(a-b, b-a) <= math.MaxUint32 }
+
+type offer[Value any] struct {
+	value  Value
 	series uint64
-	values []Value
+	time   time.Time
 }
 
-func (s *offerStack[Value]) pushValue(series uint64, value Value) {
-	if series != s.series {
-		s.series, s.values = series, s.values[:0]
-	}
+// offerStack holds one signer's offers. The newest is used first.
+type offerStack[Value any] struct{ values []offer[Value] }
+
+func (s *offerStack[Value]) pushValue(value Value, series uint64, now time.Time) {
 	if len(s.values) == maxPoolSize {
 		s.values = slices.Delete(s.values, 0, 1)
 	}
-	s.values = append(s.values, value)
+	s.values = append(s.values, offer[Value]{value, series, now})
+}
+
+// dropValues removes the values of another series that arrived until a time, or are from another process.
+func (s *offerStack[Value]) dropValues(series uint64, until time.Time) {
+	s.values = slices.DeleteFunc(s.values, func(o offer[Value]) bool {
+		return o.series != series && (!o.time.After(until) || !isSameBoot(o.series, series))
+	})
 }
 
 // popValue returns the zero value if s is empty.
 func (s *offerStack[Value]) popValue() (value Value) {
 	if last := len(s.values) - 1; last >= 0 {
-		value, s.values = s.values[last], s.values[:last]
+		value, s.values = s.values[last].value, s.values[:last]
 	}
 	return value
 }
@@ -41,7 +57,9 @@ type ticketPool struct {
 	// hasOffer shows that some signers have their OT setups.
 	hasOffer bool
 	isUsed   bool
-	tickets  [seat.Count]offerStack[transcript.Commitment]
+	// series is that of each signer's last offer.
+	series  [seat.Count]uint64
+	tickets [seat.Count]offerStack[transcript.Commitment]
 	// tokens is indexed by the receiver and the sender of the VOLE.
 	tokens [seat.Count][seat.Count]offerStack[wire.VOLEToken]
 }
@@ -75,12 +93,28 @@ func (p *ticketPool) findShortages(signers seat.Set, count int) seat.Set {
 	})
 }
 
-func (p *ticketPool) addOffer(from seat.Index, offer *wire.ECDSAOffer) {
-	p.hasOffer = true
-	p.tickets[from].pushValue(offer.Series, offer.Ticket)
+func (p *ticketPool) addOffer(from seat.Index, offer *wire.ECDSAOffer, now time.Time) {
+	p.hasOffer, p.series[from] = true, offer.Series
+	p.tickets[from].pushValue(offer.Ticket, offer.Series, now)
 	for _, offered := range offer.Tokens {
 		if offered.Sender.IsValid() && offered.Sender != from && offered.Token != (wire.VOLEToken{}) {
-			p.tokens[from][offered.Sender].pushValue(offer.Series, offered.Token)
+			p.tokens[from][offered.Sender].pushValue(offered.Token, offer.Series, now)
 		}
+	}
+}
+
+// dropEarlierOffers removes a signer's offers that arrived until a time, except those of its latest series.
+func (p *ticketPool) dropEarlierOffers(signer seat.Index, until time.Time) {
+	p.tickets[signer].dropValues(p.series[signer], until)
+	for sender := range p.tokens[signer] {
+		p.tokens[signer][sender].dropValues(p.series[signer], until)
+	}
+}
+
+// dropMember follows a member's restart, which ends its tickets and every VOLE with it.
+func (p *ticketPool) dropMember(member seat.Index) {
+	p.tickets[member].values = nil
+	for peer := range p.tokens {
+		p.tokens[member][peer].values, p.tokens[peer][member].values = nil, nil
 	}
 }

@@ -62,6 +62,11 @@ type (
 		AttemptID uint64
 		Member    seat.Index
 	}
+	// Condition is what a client's connection knows: a degraded member ignores pings, or lacks shares. It signs only if needed.
+	Condition struct {
+		Member     seat.Index
+		IsDegraded bool
+	}
 )
 
 // Action is an output of a Machine.

@@ -23,6 +23,8 @@ type peer struct {
 	probeTime time.Time
 	// probeInterval doubles with each probe that the member has not answered, because a busy member must read them all.
 	probeInterval time.Duration
+	// isDegraded is that of the last Condition.
+	isDegraded bool
 	// load counts this coordinator's attempts that the member has not answered.
 	load    int
 	latency latency
@@ -38,6 +40,14 @@ func (p *peer) recordMiss(now time.Time) {
 func (p *peer) recordDisconnection(now time.Time) {
 	p.silentSince, p.probeTime, p.probeInterval = now.Add(-RequestTimeout), time.Time{}, 0
 }
+
+// isSuspect reports whether an attempt would probably fail. A region fails as a whole, so the probes beside one missed attempt show the other members.
+func (p *peer) isSuspect(now time.Time) bool {
+	return p.isDegraded || p.probeInterval > retry.MinFailoverTimeout ||
+		p.probeInterval > 0 && now.Sub(p.probeTime) > p.latency.getRoundTrip()+p.latency.getRoundTrip()/toleranceDivisor+MinClientHedgeDelay
+}
+
+func (e Condition) applyTo(m *Machine) { m.peers[e.Member].isDegraded = e.IsDegraded }
 
 // GetSilentMembers returns the members that have sent nothing for minSilence, in spite of probes.
 func (m *Machine) GetSilentMembers(minSilence time.Duration) seat.Set {

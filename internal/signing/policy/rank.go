@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// Members within the fourth lowest latency, and this fraction of it, are equal. That keeps the load spread.
+	// Members within the fourth lowest latency, and this fraction of it up to maxTolerance, are equal. That keeps the load spread.
 	toleranceDivisor = 4
+	maxTolerance     = 5 * time.Millisecond
 	// ClientFreeLoad lets a client's Schnorr request wait behind 4 others, or about 0.4 ms, on a preferred signer.
 	ClientFreeLoad = 4
 )
@@ -104,7 +105,7 @@ func (m *Machine) getExpectedLatencies(r *request) (latencies [seat.Count]time.D
 	for index := range latencies {
 		latencies[index] = RequestTimeout
 		if l := &m.peers[index].latency; !l.sampleTime.IsZero() {
-			latencies[index] = l.getRoundTrip() + l.getExcess(m.now)
+			latencies[index] = l.getRoundTrip() + l.getExcess(m.now) + RequestTimeout*time.Duration(countTrue(m.peers[index].isSuspect(m.now)))
 		}
 	}
 	sorted := latencies
@@ -112,7 +113,7 @@ func (m *Machine) getExpectedLatencies(r *request) (latencies [seat.Count]time.D
 		sorted[index] = RequestTimeout
 	}
 	slices.Sort(sorted[:])
-	floor := sorted[seat.Threshold-1] + sorted[seat.Threshold-1]/toleranceDivisor
+	floor := sorted[seat.Threshold-1] + min(sorted[seat.Threshold-1]/toleranceDivisor, maxTolerance)
 	for index := range latencies {
 		latencies[index] = max(latencies[index]-floor, 0).Truncate(QueueTimePerLoad) + time.Duration(max(m.peers[index].load-freeLoad, 0))*QueueTimePerLoad
 	}

@@ -54,6 +54,8 @@ type link struct {
 	isDown atomic.Bool
 	// closedDialCount counts the consecutive dials that were closed in the handshake without transport.ErrBusy.
 	closedDialCount atomic.Int64
+	// isDegraded is what the coordinator was last told.
+	isDegraded atomic.Bool
 	// awaitsAnswer is set from a start or a probe until the next frame.
 	awaitsAnswer atomic.Bool
 }
@@ -152,8 +154,15 @@ func (l *link) proveCredential(stream *transport.Stream) (status direct.Status, 
 
 func (l *link) handleStatus(status *direct.Status, requestRenewal func()) {
 	l.pool.config.OnTopologyVersion(l.node, status.TopologyVersion)
-	if status.MustRenew {
+	if l.setDegraded(status.LacksShares); status.MustRenew {
 		requestRenewal()
+	}
+}
+
+// setDegraded lets a light client learn of a failure from its pings, and not from a request.
+func (l *link) setDegraded(isDegraded bool) {
+	if l.isDegraded.Swap(isDegraded) != isDegraded {
+		l.coordinator.SetDegraded(l.seat, isDegraded)
 	}
 }
 
@@ -172,7 +181,9 @@ func (l *link) receiveFrames(stream *transport.Stream, address string, requestRe
 			l.handleStatus(status, requestRenewal)
 		}
 	}
-	l.stream.CompareAndSwap(stream, nil)
+	if l.stream.CompareAndSwap(stream, nil) {
+		l.setDegraded(true)
+	}
 	requestRenewal()
 }
 
@@ -191,6 +202,8 @@ func (l *link) sendPings(ctx context.Context, stream *transport.Stream, address 
 		}
 		if silentCount++; stream.CheckReceived() {
 			silentCount = 0
+		} else if l.stream.Load() == stream {
+			l.setDegraded(true)
 		}
 		if l.getAddress() != address {
 			requestRenewal()

@@ -157,6 +157,7 @@ func (s *Server) requestRenewal(c *serverConnection) {
 
 func (s *Server) sendStatus(stream *transport.Stream, reply direct.Status) {
 	reply.TopologyVersion, reply.SigningVersion = s.config.GetTopology().Version, wire.Version
+	reply.LacksShares = s.config.Signer.Ring.LacksShares()
 	stream.Send(direct.EncodeControlFrame(&reply))
 }
 

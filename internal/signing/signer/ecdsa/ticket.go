@@ -13,7 +13,7 @@ import (
 )
 
 // maxTicketCount bounds the unused tickets of all coordinators together. Beyond it the oldest is erased.
-const maxTicketCount = 4096
+const maxTicketCount = 16384
 
 // ticket is a nonce whose commitment a coordinator holds. The commitment is also
 // its name, which no other coordinator can guess.

@@ -54,6 +54,8 @@ type window struct {
 	lastID uint64
 	// useCount counts the nonces that were taken since the last generation was announced.
 	useCount int
+	// activeGeneration is that of the last batch.
+	activeGeneration uint64
 }
 
 // Store holds a signer's secret nonces for one scheme. A nonce belongs to
@@ -72,8 +74,8 @@ type Store struct {
 	windows     map[signer.CoordinatorID]*window
 	issuedCount int
 	// stock holds nonces whose commitments have not been sent.
-	stock                              []stockedNonce
-	announcedActive, announcedPrepared uint64
+	stock             []stockedNonce
+	announcedPrepared uint64
 }
 
 // New returns an empty Store for one Schnorr scheme.
@@ -176,6 +178,13 @@ func (n *Store) issueNonces(coordinator signer.CoordinatorID, generation uint64,
 	batch := wire.NonceBatch{
 		BootID: n.getBootID(coordinator), ActiveGeneration: n.activeGeneration.Load(), Generation: generation, FirstID: w.lastID + 1,
 	}
+	// The coordinator now drops its earlier nonces. Attempts in flight may still use those of the generation that it knew.
+	if known := w.activeGeneration; batch.ActiveGeneration > known {
+		w.activeGeneration = batch.ActiveGeneration
+		n.eraseNonces(w, func(_ uint64, nonce issuedNonce) bool {
+			return nonce.generation != known && nonce.generation < batch.ActiveGeneration
+		})
+	}
 	if coordinator.IsClient() && n.issuedCount > maxNonceCount {
 		n.eraseNonces(w, func(id uint64, _ issuedNonce) bool { return id+minNonceWindow < batch.FirstID })
 	}
@@ -251,8 +260,7 @@ func (n *Store) ChangeGeneration(prepared, active uint64) {
 }
 
 // announceGeneration sends every coordinator the active generation and the
-// first batch of a new one. It erases superseded and void generations, but keeps
-// the previously active one for attempts on other shards that are in flight.
+// first batch of a new one. It erases the void generations, which were prepared and never activated.
 func (n *Store) announceGeneration() {
 	n.isAnnouncementDue.Store(false)
 	if n.host.IsClosed() {
@@ -264,7 +272,7 @@ func (n *Store) announceGeneration() {
 	active := n.activeGeneration.Load()
 	prepared := max(n.preparedGeneration.Load(), active)
 	n.eraseGenerations(func(generation uint64) bool {
-		return generation < prepared && generation != active && generation != n.announcedActive
+		return generation < prepared && generation > active
 	})
 	if prepared > n.announcedPrepared {
 		for i, coordinator := range coordinators {
@@ -272,7 +280,7 @@ func (n *Store) announceGeneration() {
 			counts[i], w.useCount = min(max(w.useCount/usesPerNonce, minBatchSize), wire.MaxOfferCount), 0
 		}
 	}
-	n.announcedActive, n.announcedPrepared = active, prepared
+	n.announcedPrepared = prepared
 	n.mutex.Unlock()
 	n.sendAnnouncements(prepared, coordinators, counts, seat.Count+announcedClientCount)
 }

@@ -40,7 +40,7 @@ type stock struct {
 // findBatch returns the batch that contains an unused VOLE, or nil.
 func findBatch(batches []*batch, id wire.VOLEID) *batch {
 	for _, b := range slices.Backward(batches) {
-		if b.origin.ID == id.Exchange && id.Index-b.firstIndex < uint64(len(b.halves)) {
+		if id.Index-b.firstIndex < uint64(len(b.halves)) && b.origin.ID == id.Exchange {
 			return b
 		}
 	}
@@ -48,10 +48,10 @@ func findBatch(batches []*batch, id wire.VOLEID) *batch {
 }
 
 func (s *stock) findVOLE(id wire.VOLEID) *batch {
-	if single := findBatch(s.singles, id); single != nil {
-		return single
+	if b := findBatch(s.batches, id); b != nil {
+		return b
 	}
-	return findBatch(s.batches, id)
+	return findBatch(s.singles, id)
 }
 
 // findExchange returns an exchange from which an unused VOLE remains, or nil.

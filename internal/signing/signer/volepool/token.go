@@ -11,7 +11,7 @@ import (
 
 // maxTokenCount bounds the VOLEs with one peer that tokens name, for all coordinators together. Beyond it
 // the oldest is erased. None returns to its batch, because its token could still spend the sender's half.
-const maxTokenCount = 1024
+const maxTokenCount = 4096
 
 func computeTag(half *vole.Half) [16]byte {
 	tag := oracle.Hash("token", half.Key[:])
