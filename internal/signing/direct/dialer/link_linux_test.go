@@ -14,9 +14,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/direct"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -41,7 +43,7 @@ func newLinkToPausedNode(t *testing.T) *link {
 		GetTopology: func() *topology.Signed { return current }, OnTopologyVersion: func(int, uint64) {},
 	})
 	t.Cleanup(pool.Close)
-	return &link{pool: pool}
+	return &link{pool: pool, coordinator: coordinator.NewForClient(coordinator.Config{Send: func(seat.Index, *wire.Message) bool { return false }})}
 }
 
 // The kernel treats a full receive buffer as it does a lost path.
