@@ -98,7 +98,7 @@ add_window() {
 # start_load takes the duration and the rate. Further arguments go to dilmun bench.
 start_load() {
   local region flags
-  start_at=$((EPOCHSECONDS + 5 + CLIENT_COUNT * 120 / 1000 / ${#cores[@]} / 2 + WALLET_COUNT / 100000)) generator_pids=()
+  start_at=$((EPOCHSECONDS + ${idle_s:-5} + CLIENT_COUNT * 120 / 1000 / ${#cores[@]} / 2 + WALLET_COUNT / 100000)) generator_pids=()
   for region in 0 1 2; do
     flags=(--interface "$INTERFACE" --clients $(((CLIENT_COUNT + 2 - region) / 3)))
     if [[ $INTERFACE == agent ]]; then
@@ -125,6 +125,7 @@ measure_rotation() {
 }
 
 measure_burst() {
+  local idle_s=$((2 * WINDOW_S))
   signal_nodes KILL "$DOWN_NODE"
   start_load $((2 * WINDOW_S)) $((2 * RATE))
   add_window "burst from idle" 0 $((2 * WINDOW_S)) "$healthy_limits"
@@ -200,6 +201,7 @@ run_phase() {
 }
 
 ip link set lo up
+mkdir -p /dev/shm/dilmun-0 && mount -t tmpfs -o mode=700 tmpfs /dev/shm/dilmun-0
 if [[ ! -f $keys ]]; then
   start_cluster --refresh-interval "$REFRESH_INTERVAL"
   "$BENCH" bench "${wallet_flags[@]}" --keys "$WALLET_COUNT" --rate 0 --duration 1s &>/dev/null

@@ -86,3 +86,10 @@ func TestClientDropsTheOffersThatNeedARestartedMember(t *testing.T) {
 	require.LessOrEqual(t, c.RequireSignature(keyid.ECDSA).Latency, nearRoundTrip)
 	require.Zero(t, countExtraAttempts(c))
 }
+
+func TestIdleClientGetsTicketsWhileAMemberIsDown(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.Full.Without(6))
+	c := connectRegionalClient(g)
+	g.AdvanceTime(10 * time.Second)
+	require.LessOrEqual(t, c.RequireSignature(keyid.ECDSA).Latency, nearRoundTrip)
+}

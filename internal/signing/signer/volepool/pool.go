@@ -71,6 +71,7 @@ type Pool struct {
 	// renewedGeneration is the requiredGeneration for which sweeps keep VOLEs.
 	renewedGeneration uint64
 	renewalLimiter    *rate.Limiter
+	spareLimiter      *rate.Limiter
 
 	// recentShards holds the shards of the last two sessions.
 	recentShards [2]uint32
@@ -85,6 +86,7 @@ type Pool struct {
 // New returns an empty Pool.
 func New(host *signer.Signer) *Pool {
 	p := &Pool{host: host, shardGenerations: map[uint32]uint64{}, renewalLimiter: rate.NewLimiter(rate.Every(renewalInterval), 4)}
+	p.spareLimiter = rate.NewLimiter(spareOTRate, spareOTBurst)
 	for peer := range p.links {
 		p.links[peer] = pairLink{
 			ownIncarnation:   wire.GenerateID(),

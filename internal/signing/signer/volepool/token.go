@@ -13,6 +13,9 @@ import (
 // the oldest is erased. None returns to its batch, because its token could still spend the sender's half.
 const maxTokenCount = 4096
 
+// spareOTRate bounds the OT, and the part of the reserve, that clients cause without signing. It is under half of what a member's share of the peak uses.
+const spareOTRate, spareOTBurst = 64, 16
+
 func computeTag(half *vole.Half) [16]byte {
 	tag := oracle.Hash("token", half.Key[:])
 	return [16]byte(tag[:])
@@ -39,23 +42,26 @@ func (p *Pool) IssueTokens(lease *Lease, offer *wire.ECDSAOffer) {
 	})
 }
 
-// IssueSpareTokens is IssueTokens outside a session. It issues all tokens or none, and only from a stock
-// that the helpers replace, so it makes no session wait, and spends neither OT nor the reserve of an absence.
+// IssueSpareTokens is IssueTokens outside a session. It issues all tokens or none, and only from
+// the upper half of the stock, so it makes no session wait. Without the helpers it issues spareOTRate per second.
 func (p *Pool) IssueSpareTokens(peers seat.Set, offer *wire.ECDSAOffer) (isIssued bool) {
 	p.updateState(func() {
-		if p.requiredGeneration == 0 || peers.Filter(p.needsOTLocked) != 0 {
+		if p.requiredGeneration == 0 || peers.Filter(p.needsOTLocked) != 0 && !p.spareLimiter.AllowN(p.getTime(), 1) {
 			return
 		}
 		isIssued = true
 		for peer := range peers.All() {
-			link := &p.links[peer]
-			if link.demand.addEvents(1, p.getTime(), demandPeriod); link.received.countVOLEs(p.requiredGeneration) <= minBatchSize/2 {
-				isIssued = false
-				p.requestBatchLocked(peer)
+			link, keptCount := &p.links[peer], minBatchSize/2
+			if demand := link.demand.addEvents(1, p.getTime(), demandPeriod); p.needsOTLocked(peer) {
+				keptCount = (minDepth + demand) / 2
 			}
+			isIssued = isIssued && link.received.countVOLEs(p.requiredGeneration) > keptCount
 		}
 		if isIssued {
 			p.issueTokensLocked(peers, p.requiredGeneration, offer)
+		}
+		for peer := range peers.All() {
+			p.refillStockLocked(peer, p.requiredGeneration)
 		}
 	})
 	return isIssued
