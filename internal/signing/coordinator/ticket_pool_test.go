@@ -88,11 +88,16 @@ func TestSpareTicketsLeaveTheStockToSessions(t *testing.T) {
 	g.Killed = seat.Full &^ signingtest.FirstSigners
 	require.Equal(t, signingtest.ECDSALatency, other.RequireSignature(keyid.ECDSA).Latency)
 
-	// Without the helpers, the rest is not for spare tickets either.
+	// Without the helpers, spare tickets get 64 VOLEs per second and peer, and leave some for a session.
 	g.AdvanceTime(5 * time.Second)
 	*offerCount = 0
-	require.True(t, sendTicketRequest(c, 0, signingtest.FirstSigners))
-	require.Zero(t, *offerCount)
+	for range 1000 {
+		require.True(t, sendTicketRequest(c, 0, signingtest.FirstSigners))
+		g.AdvanceTime(2 * time.Millisecond)
+	}
+	require.NotZero(t, *offerCount)
+	require.LessOrEqual(t, *offerCount, 2*64+16)
+	require.LessOrEqual(t, other.RequireSignature(keyid.ECDSA).Latency, signingtest.ECDSALatency)
 }
 
 func TestRequestForTicketsWithAnInvalidSetIsMalformed(t *testing.T) {
