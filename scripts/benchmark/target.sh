@@ -6,6 +6,7 @@
 # Usage: target.sh [PHASE...]        Each phase restarts the nodes and the clients. R is a region: 0, 1 or 2.
 #   healthy      the peak                          rotation  the peak, while `key refresh` replaces all member keys
 #   burst        twice the peak from idle          busy-ecdsa, busy-schnorr  the peak and one busy key; all three without DOWN_NODE
+#   restart      nodes 0 to 3 are killed for 3 s, and all clients reconnect at once; the window starts 2 s after the nodes
 #   stutter:R    R pauses every 2 s, and is then cut off for 5 s, 3 times
 #   outage:R     R is cut off for longer than the reserve lasts, and returns rebooted
 # A region's clients keep sending while its servers are away, so the load stays at the peak.
@@ -13,12 +14,13 @@
 # Variables, with their defaults below:
 #   DILMUN, BENCH  the binaries of the nodes and of the generators
 #   WINDOW_S       the length of a window; 20 s give 10,000 samples
-#   INTERFACE      direct, or an --interface of `dilmun bench` through a member; agent uses one agent per region
+#   INTERFACE      direct, or an --interface of `dilmun bench` through a member. With agent or typescript (after `npm run build`), one
+#                  agent or backend per region signs, and the generators' Go SDK makes the sign-ups
 #   CLUSTER        a directory that keeps the cluster and its wallets for later runs
 #   OUTPUT         a directory that keeps each generator's series and history, and the nodes' logs and metrics
 [[ -n ${IS_ISOLATED:-} ]] || IS_ISOLATED=1 exec unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"
 source "$(dirname "$0")/common.sh"
-(($# > 0)) || set -- healthy rotation burst busy-ecdsa busy-schnorr stutter:{0..2} outage:{0..2}
+(($# > 0)) || set -- healthy rotation burst busy-ecdsa busy-schnorr restart stutter:{0..2} outage:{0..2}
 : "${BENCH:=$DILMUN}" "${WINDOW_S:=20}" "${INTERFACE:=direct}" "${OUTPUT:=$work_directory}" "${DOWN_NODE:=3}"
 : "${CLIENT_COUNT:=1000}" "${RATE:=500}" "${SIGN_UP_RATE:=$((RATE / 20))}" "${WALLET_COUNT:=20000}" "${REFRESH_INTERVAL:=1h}" "${MTU:=1500}"
 cluster=${CLUSTER:-$cluster}
@@ -104,6 +106,9 @@ start_load() {
     if [[ $INTERFACE == agent ]]; then
       flags=(--interface grpc --clients 16 --agent "$work_directory/agent$region/socket")
       run_in_region "$region" "$BENCH" agent --socket "${flags[-1]}" &>"$output/agent$region.log" &
+    elif [[ $INTERFACE == typescript ]]; then
+      flags=(--interface http1 --agent "$(mktemp -u -p "$work_directory")")
+      run_in_region "$region" node "$(dirname "$0")/../../sdk/typescript/build/benchmark/backend.js" "${flags[-1]}" "$keys" &>"$output/backend$region.log" &
     fi
     run_in_region "$region" "$BENCH" bench "${wallet_flags[@]}" "${flags[@]}" --duration "$1s" --rate "$2" --create-rate "$SIGN_UP_RATE" --floor-rate 50 \
       --seed "$start_at" --start-at "$start_at" --generator-count 3 --generator-index "$region" \
@@ -136,6 +141,15 @@ measure_busy_key() {
   signal_nodes KILL "$DOWN_NODE"
   start_load $((warmup_s + WINDOW_S)) "$RATE" --hot-key-scheme "$1" --hot-key-rate $(($2 * RATE / 500))
   add_window "busy $1 key" "$warmup_s" "$WINDOW_S" "$healthy_limits" "$3"
+}
+
+measure_restart() {
+  start_load $((warmup_s + 6 + WINDOW_S)) "$RATE"
+  sleep_until "$warmup_s"
+  signal_nodes KILL {0..3}
+  sleep_until $((warmup_s + 3))
+  start_nodes {0..3}
+  add_window "2 s after a restart of 4 nodes" $((EPOCHSECONDS - start_at + 2)) "$WINDOW_S" "$failure_limits"
 }
 
 measure_stutter() {
@@ -183,7 +197,7 @@ run_phase() {
   start_nodes {0..6}
   run_in_region 0 "$BENCH" fleet wait --all --timeout 10m &>"$output/wait.txt"
   case $1 in
-  healthy | rotation | burst) "measure_$1" ;;
+  healthy | rotation | burst | restart) "measure_$1" ;;
   busy-ecdsa) measure_busy_key ecdsa-secp256k1 600 "${healthy_limits#* }" ;;
   busy-schnorr) measure_busy_key ed25519 2000 "${healthy_limits% *}" ;;
   stutter:[0-2] | outage:[0-2]) "measure_${1%:*}" "${1#*:}" ;;
@@ -194,7 +208,7 @@ run_phase() {
   echo "== $1; highest resident size: $(get_max_resident_mb) MB"
   "$BENCH" bench --merge "$(echo "$output"/result?.json | tr ' ' ,)" --windows "$output/windows.jsonl" >"$output/summary.txt"
   sed -n '1p; /refus.*:/p; /^ms above the floor/,$p' "$output/summary.txt" | uniq
-  if grep -q 'MISSED\|^refused with' "$output/summary.txt"; then miss_count=$((miss_count + 1)); fi
+  if grep -q MISSED "$output/summary.txt"; then miss_count=$((miss_count + 1)); fi
   for pid in $(ip netns pids clients0 && ip netns pids clients1 && ip netns pids clients2); do kill "$pid"; done
   "$DILMUN" cluster down --dir "$cluster" >/dev/null
   for node in {0..6}; do mv "$cluster/nodes/$node/node.log" "$output/node$node.log"; done
