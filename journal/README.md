@@ -17,6 +17,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [One passive signing policy](signing-policy.md)
 - [Choosing signers by their tail latency](signer-selection.md)
 - [Tracing the misses of the p99](tail-latency.md)
+- [Losing a region with 1,000 light clients](region-target.md)
 - [Hedging, partitions and overload](hedging.md)
 - [Admission: credits that signers grant](admission.md)
 - [One rule for refusals: the backlog](backlog-rule.md)
@@ -46,6 +47,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Refresh scheme](refresh-scheme.md)
 - [Key generation](key-generation.md)
 - [Keeping the refresh interval under faults](refresh-under-faults.md)
+- [Members switch an epoch together](epoch-switch.md)
 - [A requested refresh that heals](healing.md)
 - [The window of a stolen member key](member-key-window.md)
 - [Leaks in the exchange](exchange-leaks.md)

@@ -839,3 +839,6 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | | `./test` runs in a private network namespace. Before, the isolating tests put their packet filter rules, for their own ports, on the host. | No test changes. |
 | "Change a test: unread responses must leave memory for others" | `TestUnreadResponsesOfSeveralCredentialsLeaveMemoryForOthers` must pass. | Stricter; the same load. |
 | "Change tests: follow two signatures that the audit log needs" | The tests of `node/audit` pass `AppendTopology` a `Signed`, and `sessionCase.verifyRequest` drops the new first result of `VerifySigner`. | The same steps and assertions. |
+| 25d1a05f | The simulator's convergence also waits for a [held epoch switch](epoch-switch.md), during which a member is `current` with a pending update. The planted bug `acknowledge-before-store` follows its line. | A second model found it stricter. |
+| 523509c6 | The dialer's test link has a coordinator. | The same steps and assertions. |
+| 40ef7843 | Without the helpers, `TestSpareTicketsLeaveTheStockToSessions` allows 64 spare offers per second instead of none, and requires an undelayed session after them. | **Weaker** by [design](region-target.md#causes). A second model checked the bound. |

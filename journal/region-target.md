@@ -1,0 +1,48 @@
+# Losing a region with 1,000 light clients
+
+## The benchmark
+
+`scripts/benchmark/target.sh` runs one group and three generators in ten network namespaces. The kernel had no netem, so a delay line in user space joins their TUN devices, and limits each server to 1 Gbit/s.
+It needs cores of its own: on a shared core every round trip exceeded 1 s, and one thread was 56% busy at half of the load, so it has one per region.
+
+The target leaves some things open. The script decides them so:
+
+| question | decision |
+| --- | --- |
+| Whose floor? | Each request's own region's. The excesses of all regions form one sample. |
+| A plain round trip | A TCP handshake with the API port. The kernel answers, so a node's own stall raises no floor. A starved generator does, so a run counts only if its floors are near 15, 15 and 55 ms. |
+| The clients of a lost region | They keep sending, and reach only the other regions. |
+| A stutter | The region's processes pause for 0.2, 0.5 or 1 s, every 2 s. Each pause starts a new window of 5 s. |
+| The window of a return | It starts 0.3 s earlier, so its floor is that of the absence. Otherwise a client that still asks the far region is 52 ms above the floor, and misses the limit of 50 by itself. |
+| 10,000 samples in the first 5 s | One group sends 2,500. The script adds 3 short cuts per region. |
+
+## Causes
+
+A temporary build logged each attempt and reply. Nearly every miss was a light client's, which sends one request in 2 s, and so learns everything from a request.
+
+| trace | cause | change |
+| --- | --- | --- |
+| ECDSA took 3 round trips in a healthy group. | By count, 1,000 clients hold 1,334 tokens of one pair, and a signer kept 1,024. | 4,096 tokens per peer, and 16,384 tickets. |
+| After a cut, attempts went to seats 3, 4 and then 5. | A miss showed one member, although the probes beside it had shown both. | A member whose probe is overdue signs only if it is needed. A sample is old after 0.3 s instead of 1. |
+| 5 s later, clients still asked the lost region. | A connection ends 3 to 5 s after the cut. | An unanswered ping has the same effect. |
+| A returning member declined, or answered late. | Clients chose it at its first message, before it served or reached its peers. | Its status says so, until 2 s after both hold. |
+| It answered `retry` to ECDSA. | The client's tickets were from before its restart. | The client drops them when its nonces show a new process. |
+| Clients of the third region used only distant members. | 66 ms is within a quarter of 54. | That tolerance is at most 5 ms. |
+| With a member down, each client's first ECDSA request took 2 round trips. | No spare tickets came from OT. | A signer issues 64 per second. A model's review accepted that bound in place of none. |
+
+Two more came from reading, and have tests in virtual time but no measurement, because the runs had few shards. A full group refreshes one every 4.4 s, and announces that to 100 clients per second.
+A signer erased all nonces after two refreshes, so more than half of the clients would have held none that worked; it now erases a client's when it sends their successors.
+A client also dropped its spare ECDSA offers at each refresh, which would have doubled the VOLEs; it now keeps them for a minute.
+
+## Handshakes
+
+A direct connection costs a node 0.93 ms: 0.39 for TLS, 0.15 for the credential, and 0.34 for its first nonces.
+
+| option | verdict |
+| --- | --- |
+| Resumed TLS | 0.89 ms, one run of 2,000 each. Go's resumption repeats the key exchange, which is most of TLS. A restarted node would also need a stored ticket key, which must end with each member key. Not built. |
+| 2 first nonces instead of 8 | At most 0.25 ms, by estimate, and a round trip for each client's first burst. Not built. |
+| Paced handshakes | The listener already limits them to a fifth of the CPUs. What was missing was that clients leave the node alone meanwhile, as above. |
+
+With 1,000 clients at the peak, a restart of 4 nodes refused nothing from 2 to 3 s after their start, in one run. The [simulated case](bug-handshakes-prolong-an-outage.md) of 600 clients stays open:
+its slowed CPUs need 2.1 s for the handshakes alone, and its limit is 2 s. Only clients that dial the returning members one after another could meet that.
