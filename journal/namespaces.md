@@ -18,3 +18,5 @@ A key's record has one namespace, and a credential a list. A request that names 
 The default namespace adds nothing to any digest, so the labels, request IDs and keys of earlier releases stay.
 A request ID belongs to a credential and not to a namespace. Repeating it in another namespace is a conflict, so it gives no key a label there.
 The role `read` of a limited credential does not cover the status, which lists the keys whose delays a recovery has ended.
+
+`BenchmarkCheckNamespace` took 0.63 to 0.67 µs with 100 credentials and 16 namespaces. For 4 signers that is 0.25% of a Schnorr signature's 1.1 ms. No cluster run has compared the two.
