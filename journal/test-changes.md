@@ -842,3 +842,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 25d1a05f | The simulator's convergence also waits for a [held epoch switch](epoch-switch.md), during which a member is `current` with a pending update. The planted bug `acknowledge-before-store` follows its line. | A second model found it stricter. |
 | 523509c6 | The dialer's test link has a coordinator. | The same steps and assertions. |
 | 40ef7843 | Without the helpers, `TestSpareTicketsLeaveTheStockToSessions` allows 64 spare offers per second instead of none, and requires an undelayed session after them. | **Weaker** by [design](region-target.md#causes). A second model checked the bound. |
+| "Change a test: expect the role import among the known ones" | `TestMonitorReadsOnlyTheStatus` expects `import` in the error's list of roles. | The role is new. |

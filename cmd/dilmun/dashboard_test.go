@@ -64,7 +64,7 @@ func TestDashboardFollowsARealCluster(t *testing.T) {
 func TestMonitorReadsOnlyTheStatus(t *testing.T) {
 	s, _ := startLocalCluster(t, "")
 	key := runJSON[keyResult](s, "key create --scheme bip340 --label wallet")[0]
-	s.requireFailure("expected one of [create sign read operate monitor]", "credential add viewer --role observer --out other")
+	s.requireFailure("expected one of [create sign read operate monitor import]", "credential add viewer --role observer --out other")
 	s.runCommand("credential add viewer --role monitor --out viewer")
 	require.Regexp(t, `viewer .* \[monitor\]`, s.runCommand("credential list"))
 	monitor := s.useProfile("viewer/profile.json")
