@@ -10,6 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
@@ -75,4 +76,17 @@ func TestMemberFollowsTheOverloadOfTwoPeers(t *testing.T) {
 		}
 		require.Equal(t, isOverloaded, f.countBurstRefusals() > 0, "reporters %v", reporters)
 	}
+}
+
+func TestLightClientWithoutABudgetHedgesPastASilentSigner(t *testing.T) {
+	f := newFixture()
+	f.completeAttempt(f.startRequest(keyid.Ed25519), true)
+	for f.config.Budget.TakeHedge() {
+	}
+	f.advanceTime(time.Second)
+	a := f.startRequest(keyid.Ed25519)
+	f.stopped = a.Signers & -a.Signers
+	f.sendReplies(a, a.Signers&^f.stopped, wire.Message{Status: wire.StatusSigned})
+	f.advanceTime(2 * testRoundTrip)
+	require.Equal(t, retry.Hedge, f.getLastAttempt().Reason)
 }
