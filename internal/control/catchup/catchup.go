@@ -17,6 +17,8 @@ const (
 	fetchTimeout = deadline.MinRequestTimeout
 	// fastPageTime is the duration of a fetch below which a large page would also arrive within fetchTimeout.
 	fastPageTime = fetchTimeout / 5
+	// The first fetch of a backlog is hedged after hedgeDelay, up to maxHedgeCount times. A peer that has just stopped looks reachable, and requests may wait for this member.
+	hedgeDelay, maxHedgeCount = 100 * time.Millisecond, seat.Count - seat.Threshold
 	// maxFailureCount is the number of failed fetches after which a peer's claim of a longer log is ignored.
 	maxFailureCount = 4
 	// pauseTimeout is the time between two calls of Advance that shows a pause, and in which heartbeats arrive after one.
@@ -78,6 +80,8 @@ type Fetcher struct {
 	continuationIndex uint64
 	// isFast is true if the page that set continuationIndex took at most fastPageTime, and isLarge if the fetch in flight is for a large page.
 	isFast, isLarge bool
+	// hedgeCount is maxHedgeCount after the first page.
+	hedgeCount int
 	// backlogEnd is in the future while full pages keep arriving.
 	backlogEnd time.Duration
 }
@@ -181,8 +185,13 @@ func (f *Fetcher) Advance(logs Logs, conditions Conditions, now time.Duration) (
 	isRaftSufficient := conditions.IsVoting && lag <= UsualLag && now-f.lagSince < fetchDelay
 	// Another page could replace the candidate, which helps only if peers dispute it.
 	awaitsCandidate := conditions.HasCandidate && (!conditions.HasConflicts || now < f.fetchDeadline)
-	if ahead == 0 || f.isFetching || isRaftSufficient || awaitsCandidate {
+	others := ahead.Without(f.source) &^ logs.Overdue
+	isHedge := f.isFetching && !f.hasCaughtUp && lag > UsualLag && others != 0 && f.hedgeCount < maxHedgeCount && now-f.requestedAt >= hedgeDelay
+	if ahead == 0 || f.isFetching && !isHedge || isRaftSufficient || awaitsCandidate {
 		return 0, false
+	}
+	if isHedge {
+		ahead, f.hedgeCount = others, f.hedgeCount+1
 	}
 	// A peer that has compacted the entries sends no page, so its failure count grows and others are preferred.
 	preferred := ahead.Filter(func(i seat.Index) bool {
@@ -216,6 +225,7 @@ func (f *Fetcher) RecordFullPage(from seat.Index, startIndex, lastIndex uint64, 
 
 // RecordPage records a verified page that ends at lastIndex. logs.OwnIndex does not include it.
 func (f *Fetcher) RecordPage(from seat.Index, lastIndex uint64, isFull bool, logs Logs, now time.Duration) {
+	f.hedgeCount = maxHedgeCount
 	isNew := lastIndex > logs.OwnIndex
 	hasMore := isNew && isFull && lastIndex < logs.CertifiedIndexes[from] && !logs.isConfirmed(lastIndex)
 	if hasMore {

@@ -171,3 +171,21 @@ func TestOnlyAFastSourceIsAskedForLargePages(t *testing.T) {
 	}
 	require.Equal(t, []bool{false, true, true, false, true, false}, sizes)
 }
+
+func TestOnlyTheFirstFetchOfABacklogIsHedged(t *testing.T) {
+	f, logs := newFetcher(), buildLogs(seat.Full.Without(0), 1000)
+	listSources := func(start time.Duration) (sources []seat.Index) {
+		for now := start; now < start+fetchTimeout; now += hedgeDelay / 2 {
+			if source, isDue := f.Advance(logs, Conditions{}, now); isDue {
+				sources = append(sources, source)
+			}
+		}
+		return sources
+	}
+	require.Equal(t, []seat.Index{1, 2, 3, 4}, listSources(0))
+	f.RecordFullPage(4, ownIndex, ownIndex+100, fetchTimeout)
+	f.RecordPage(4, ownIndex+100, true, logs, fetchTimeout)
+	logs.OwnIndex += 100
+	require.Equal(t, []seat.Index{4}, listSources(fetchTimeout))
+	require.Zero(t, f.failureCounts)
+}
