@@ -80,8 +80,7 @@ func TestMemberFollowsTheOverloadOfTwoPeers(t *testing.T) {
 
 func TestLightClientWithoutABudgetHedgesPastASilentSigner(t *testing.T) {
 	f := newFixture()
-	f.completeAttempt(f.startRequest(keyid.Ed25519), true)
-	for f.config.Budget.TakeHedge() {
+	for f.config.Budget.TakeHedgePastLag(f.now) {
 	}
 	f.advanceTime(time.Second)
 	a := f.startRequest(keyid.Ed25519)

@@ -9,8 +9,6 @@ import (
 	"container/heap"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -52,11 +50,9 @@ type Machine struct {
 	// lastID numbers attempts and probes.
 	lastID uint64
 
-	// spareHedges begins empty, at the first request.
-	spareHedges *rate.Limiter
-	peers       [seat.Count]peer
-	failures    failureTable
-	estimates   [keyid.ECDSA + 1]estimate
+	peers     [seat.Count]peer
+	failures  failureTable
+	estimates [keyid.ECDSA + 1]estimate
 	// lastSigners gave the last signature that had rounds. ticketSigners, unless it is empty, is the distant set whose tickets the coordinator holds.
 	lastSigners, ticketSigners seat.Set
 

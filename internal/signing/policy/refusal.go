@@ -3,29 +3,11 @@ package policy
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
-
-const maxDenialLength = 512
-
-// denialCodes are the errors that a signer may report about a request.
-var denialCodes = []apierror.Code{
-	apierror.InvalidArgument, apierror.Unauthenticated, apierror.PermissionDenied, apierror.RequestExpired,
-	apierror.KeyNotFound, apierror.KeyDisabled, apierror.KeyDeleted, apierror.RateLimited,
-}
-
-// decodeDenial returns nil unless payload has one of denialCodes.
-func decodeDenial(payload, serials []byte) *apierror.Error {
-	code, text, _ := strings.Cut(string(payload[:min(len(payload), maxDenialLength)]), " ")
-	if !slices.Contains(denialCodes, apierror.Code(code)) {
-		return nil
-	}
-	return &apierror.Error{Code: apierror.Code(code), Message: strings.ToValidUTF8(text, ""), Serials: apierror.Serials(serials[:min(len(serials), maxDenialLength)])}
-}
 
 // findDenial returns a denial whose code 4 members have given. Fewer may all be
 // lagging: a change of a key is acknowledged by 4.

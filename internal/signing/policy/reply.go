@@ -95,7 +95,7 @@ func (m *Machine) recordDecline(a *attempt, from seat.Index, reply *wire.Message
 	r, sender := a.request, seat.NewSet(from)
 	switch reply.Status {
 	case wire.StatusDenied:
-		r.denials[from] = decodeDenial(reply.Payload, reply.KeyRecord)
+		r.denials[from] = wire.DecodeDenial(reply.Payload, reply.KeyRecord)
 	case wire.StatusAborted:
 		if !a.isOver {
 			m.recordSetFailure(a)

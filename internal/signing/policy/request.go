@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
@@ -104,10 +102,6 @@ func (e Request) applyTo(m *Machine) {
 		r.isAdmitted, r.isShed = isAdmitted, !isAdmitted
 		m.wakeRequest(r, m.now)
 	}}
-	if m.spareHedges == nil {
-		m.spareHedges = rate.NewLimiter(1, seat.Count-seat.Threshold)
-		m.spareHedges.AllowN(m.now, m.spareHedges.Burst())
-	}
 	m.requests[e.ID], r.flow.announcedCount = r, max(r.flow.announcedCount-1, 0)
 	heap.Push(&m.schedule, r)
 	// What arrives just after a pause of this process has waited in its sockets.
@@ -185,7 +179,7 @@ func (m *Machine) advanceAttempts(r *request) time.Duration {
 		}
 	}
 	choice := m.selectSigners(r, avoided)
-	if r.isBlocked = choice.signers == 0; r.isBlocked || reason == retry.Hedge && !m.takeHedge(r) {
+	if r.isBlocked = choice.signers == 0; r.isBlocked || reason == retry.Hedge && !m.takeHedge(r.attempts[len(r.attempts)-1]) {
 		return pollInterval
 	}
 	if len(running) > 0 && delay <= 0 {
@@ -198,10 +192,11 @@ func (m *Machine) advanceAttempts(r *request) time.Duration {
 	return m.getHedgeTime(a).Sub(m.now)
 }
 
-// takeHedge also allows one hedge per second past signers that lag behind the others, because a light client has too few successes to pay for those.
-func (m *Machine) takeHedge(r *request) bool {
-	last := r.attempts[len(r.attempts)-1]
-	return m.config.Budget.TakeHedge() || last.getBlockers() != last.signers && m.spareHedges.AllowN(m.now, 1)
+func (m *Machine) takeHedge(last *attempt) bool {
+	if last.getBlockers() != last.signers {
+		return m.config.Budget.TakeHedgePastLag(m.now)
+	}
+	return m.config.Budget.TakeHedge()
 }
 
 // recordSurvey follows a signer's report on all its peers. Once those of the other signers have arrived too, every request considers other signers.

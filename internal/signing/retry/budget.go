@@ -5,7 +5,11 @@ package retry
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
@@ -28,6 +32,9 @@ type Budget struct {
 	change atomic.Int64
 	// fallbackCount counts the running fallbacks, and fallbackSuccessCount those that have succeeded since one failed.
 	fallbackCount, fallbackSuccessCount atomic.Int64
+	// spareHedges begins empty, at the first TakeHedgePastLag.
+	spareHedges     *rate.Limiter
+	spareHedgesOnce sync.Once
 }
 
 // StartFallback reports whether a request that reaches no 4 signers may ask a member. One at a time may if isTrialDue, and one more for each
@@ -81,6 +88,16 @@ func (b *Budget) RecordSuccess(isExtraAttempt bool) {
 
 // TakeHedge pays for an attempt that only saves time, if the balance covers it.
 func (b *Budget) TakeHedge() bool { return b.takeAttempt(0) }
+
+// TakeHedgePastLag is TakeHedge for an attempt of which some signers have answered, so that the group as a whole is not slow.
+// It allows one more per second, because a light client has too few successes to pay for those.
+func (b *Budget) TakeHedgePastLag(now time.Time) bool {
+	b.spareHedgesOnce.Do(func() {
+		b.spareHedges = rate.NewLimiter(1, initialBalance)
+		b.spareHedges.AllowN(now, initialBalance)
+	})
+	return b.TakeHedge() || b.spareHedges.AllowN(now, 1)
+}
 
 // TakeFailover pays for an attempt without which its request would fail. It may overdraw the budget.
 func (b *Budget) TakeFailover() bool { return b.takeAttempt(-maxOverdraft) }

@@ -92,7 +92,7 @@ func (c *Client) receiveMessage(m *wire.Message, size int) (isValid bool) {
 	case wire.KindStart:
 		// As at the API server, a refusal here is not audited: its fields are claims, and the rate limit does not bound it.
 		if err := c.config.Authorize(m.Request); err != nil {
-			c.refuseStart(m, wire.StatusDenied, encodeDenial(err))
+			c.refuseStart(m, wire.StatusDenied, wire.EncodeDenial(err))
 			return true
 		}
 	}

@@ -3,7 +3,6 @@ package signer
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -50,15 +49,7 @@ func (s *Session) AbortAttempt(suspects seat.Set) {
 // DenyRequest ends the session with an API error.
 func (s *Session) DenyRequest(err error) {
 	s.auditOutcome(string(apierror.GetCode(err)))
-	s.finishSession(wire.StatusDenied, encodeDenial(err))
-}
-
-func encodeDenial(err error) []byte {
-	denial, isCoded := errors.AsType[*apierror.Error](err)
-	if !isCoded {
-		denial = apierror.New(apierror.Internal, "%v", err)
-	}
-	return []byte(string(denial.Code) + " " + denial.Message)
+	s.finishSession(wire.StatusDenied, wire.EncodeDenial(err))
 }
 
 func (s *Session) auditOutcome(outcome string) {
