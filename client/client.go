@@ -95,6 +95,8 @@ type session struct {
 	topology            atomic.Pointer[topology.Signed]
 	adoptionMutex       sync.Mutex
 	reservationFailures reservationFailures
+	// lookupQueues maps a group to its *admission.Queue.
+	lookupQueues sync.Map
 }
 
 // New returns a client for the cluster in profile. It uses the network only if

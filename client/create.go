@@ -265,7 +265,7 @@ func (c *creation) fetchBatch(ctx context.Context, request auth.Request, hasAlte
 	group := request.GetHomeGroup(c.client.topology.Load().Topology)
 	for step := range uint32(auth.MaxRouteStep) {
 		start := time.Now()
-		keys, err := c.fetchFromGroup(ctx, request.WithRoute(auth.Route{Group: group, Step: step}), hasAlternative)
+		keys, err := c.fetchInTurn(ctx, request.WithRoute(auth.Route{Group: group, Step: step}), hasAlternative)
 		referral, isReferred := errors.AsType[groupReferral](err)
 		if !isReferred {
 			return keys, err

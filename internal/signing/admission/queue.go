@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"context"
 	"math/bits"
 	"slices"
 	"sync"
@@ -158,6 +159,19 @@ func (q *Queue) AddEntry(e *Entry, now time.Time) {
 			b.detectOverload(now)
 		}
 	})
+}
+
+// AwaitTurn is AddEntry for a caller that blocks. It reports whether the request may start.
+func (q *Queue) AwaitTurn(ctx context.Context, e *Entry, timeout time.Duration) (isAdmitted bool) {
+	decision := make(chan bool, 1)
+	e.ArrivalTime, e.OnDecision = time.Now(), func(isAdmitted bool) { decision <- isAdmitted }
+	q.AddEntry(e, e.ArrivalTime)
+	select {
+	case isAdmitted = <-decision:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return isAdmitted
 }
 
 func (b *backlog) isOld(now time.Time) bool { return now.Sub(b.startTime) >= RequestTimeout }
