@@ -42,6 +42,10 @@ A slow group with 20 clients still has little margin: after a surge, 1 of 16 see
 It was 4 times the expected latency, without a bound, and so could exceed the deadline after slow signatures. Beside one signer that omits its round, 10 of 24 seeds of `TestCorruptSignersCauseNoRefusalUnderLoadWithBothSources`
 refused 1 to 8 requests before the checked time, and 9 of 12 before this rule. An attempt that waits for only some of its signers now has at most a round trip and 300 ms, and 0 of 24 seeds refuse any.
 
+A light client also had no hedges after a region had stuttered, because only its few successes paid for them. It now gets one per second for an attempt of which some signers have answered.
+
+**Failed:** deleting the single credit of an outage, which the cut might have replaced. 400 clients then missed P9 after a kill in 6 of 6 seeds.
+
 ## Cost
 
 The first 1.65 s of an overload raise the latency to as much as 825 ms, where the excess was refused after 0.4 to 0.8 s. A burst within 0.5 s of a refusal is taken for retries.

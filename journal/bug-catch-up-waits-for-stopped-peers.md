@@ -23,3 +23,6 @@ A request that has waited for 0.875 s then gives up its own attempts, and falls 
 The first guess was that the fallback asked the paused members. It did, and no longer does (`TestFallbackAsksAMemberThatAnswersFirst`), but 1 of 14 runs on 3 cores still failed.
 
 **Fix.** The request keeps its direct attempts during the fallback, and takes the first signature of either path (`TestRequestKeepsItsAttemptsDuringItsFallback`). It is then signed as soon as the catch-up ends.
+
+With that alone, 9 of 9 runs passed on 4 shared cores. With three clusters and other tests on those cores, 2 of 12 failed, whose catch-ups took 1.7 and 1.9 s.
+So the first fetch of a process is now also hedged, after 100 ms and up to 3 times (`TestOnlyTheFirstFetchOfABacklogIsHedged`). That costs at most 3 pages of 256 kB.

@@ -71,3 +71,8 @@ The first table took its figures from the flooding process, which was itself up 
 | One TypeScript thread | At 30,000 per second it was 1.5 s behind. Every refusal was `overloaded`, and none came from 2 s after the surge. | None. The calls wait in the application's event loop, before the SDK gets them. |
 
 `TestBusyListenerReadsTheRequestOfANewClient` and `TestSteadyLoadOutlastsAShortSlowdown` show the second and third. The others have no deterministic test, because the simulator has no model of HTTP/2's or Node.js's CPU time.
+
+## Lookups of labels: fixed for one client
+
+One SDK sent 2,000 lookups per second to a group on 2 cores. In the fourth second 62 were answered, and the others got `overloaded` at their deadline. Lookups now wait [as signatures do](backlog-rule.md), with 256 in flight per group.
+That second then had 1,081 answers, and refusals took 43 ms at the median. Each figure is one run on a busy machine. Many clients can still overload a group together, because members grant no credits for lookups.

@@ -1,5 +1,7 @@
 # One passive signing policy
 
+[backlog-rule.md](backlog-rule.md) replaces parts of the rules 10 to 12, 14, 19 and 21 below.
+
 ## Problem
 
 The coordinator had gained one rule per miss, and ranked signers by a sum of 11 weights. Three faults remained:
