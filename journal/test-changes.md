@@ -821,7 +821,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | d82d6f1 | The race detector starts the coordinator's package first. | The same packages run. |
 | 582da88 | The setup of a group that a handover has split waits for 4 current and 3 lagging members, instead of 7 current ones. | The test was wrong: the 3 cannot verify the log, and were current only for the first second, also at 9fe3d9d. It timed out once. The later assertions stay, and now always meet lagging members. A second model checked this, f17ac00 and 2d4e1af; on its advice the setup also requires readiness, and `cmd/dilmun` keeps 5 cores. |
 | 7107438 | `TestFewSignaturesFallBackToTheMembersOfAGroupWithoutAQuorum` shares its count of requests with a new test. | As strict. |
-| "Change the tests of the fallback to follow its new interface" | A fallback no longer ends its request. The simulator's client takes the first signature of both paths, and two unit tests cancel the request at its fallback. `TestClientSignsECDSAThroughAMemberBesideAnIsolatedSigner` must pass. The planted bug `fall-back-when-slow` uses the new action. | As strict: no fault, limit or seed changed. |
+| fb49ea7 | A fallback no longer ends its request. The simulator's client takes the first signature of both paths, and two unit tests cancel the request at its fallback. `TestClientSignsECDSAThroughAMemberBesideAnIsolatedSigner` must pass. The planted bug `fall-back-when-slow` uses the new action. | As strict: no fault, limit or seed changed. |
 | "Keep key records and names in packed tables" and its successor | A segment of names ends at 256 KiB instead of 2,048 records. The rejoin fixture and `TestSnapshotHasNewChunksOnlyForWhatChanged` have other names, which give the same kinds of chunks. A placement is a copy, so `TestCreationIsRememberedPermanently` compares its value. The fixture of `groupstate` compares a snapshot with the state after each entry. | As strict, and stricter. |
 | 43beb5d, a94ae88 | The first turns an expected failure into a plain assertion. The second adds a readiness check, and gives the clusters of `cmd/dilmun` 5 cores instead of 4. | Neither removes an assertion. |
 | 544d924 | `TestWitnessProvesOnlyTheCopyThatRanLast` requires an isolated restarted member to sign after the partition heals, and not before. | The test required the state in which [an outdated original signs](start-numbers.md). The later steps are unchanged. A second model checked it. |
@@ -830,14 +830,14 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change tests: cover the fields of imports" | The lists in `TestEachFieldChangedAfterSigningIsRefused` and `TestEachReferenceOfAShardIsKnownToBeImmutable` gain the new fields, as both tests demand. | As strict. |
 | "Restore the capacity that the placement tests report" | 8a950df0 replaced the shard count by `IsFull`, and so left the fixture of `server/placement` reporting groups that generate nothing. It again reports that they can. | As strict as at 9fe3d9d. |
 | "Delete the tests of the former lanes" | `field/vector_test.go` goes with its code. `lanes/lanes_test.go` compares every formula at the limb bounds, and `curve/lanes_test.go` every multiplication with the portable path. The timing test has one more subject. | As strict. A second model checked it. |
-| "Replace the tests of the deleted burst predictor" | [The backlog rule](backlog-rule.md). `TestMemberRefusesNoSmallerBurstThatArrivesSlowly`, `TestMembersRefuseNoDistributedBurst` and `TestSteadyLoadOutlastsAShortSlowdown` must pass. The table tests of the deleted rules (bursts, the start deadline, half grants, the queue's order, shedding and demand) are replaced by `queue_test.go` and `policy/deadline_test.go`, which keep the pause. The simulator's API server and `TestConnectionWithABacklogIsRefusedUntilItIsDrained` follow the read delay, now 825 ms. | No load scenario, limit or seed changed. |
+| eef110e | [The backlog rule](backlog-rule.md). `TestMemberRefusesNoSmallerBurstThatArrivesSlowly`, `TestMembersRefuseNoDistributedBurst` and `TestSteadyLoadOutlastsAShortSlowdown` must pass. The table tests of the deleted rules (`TestOnlyRequestsAfterALightLoadAreABurst`, `TestWaitingRequestIsRefusedOnceAnAttemptWouldMissItsDeadline`, `TestClientUsesHalfOfEachGrantAfterAnOutage`, `TestQueueStartsColdKeysAndThenTheNewest`, `TestQueueHoldsABurstAndShedsLastingOverload`, `TestFullQueueRefusesTheHotKey`, `TestDemandGrowsWhileABacklogDoesNotDrain`) are replaced by `queue_test.go` and `policy/deadline_test.go`, which keep the pause. The simulator's API server and `TestConnectionWithABacklogIsRefusedUntilItIsDrained` follow the read delay, now 825 ms. | No load scenario, limit or seed changed. |
 | "Change a test: cover the namespace of a request" | The list in `TestEachFieldChangedAfterSigningIsRefused` gains the new field, as the test demands. | As strict. |
-| "Change tests: require a distant burst…", "Change a test fixture: list the flooding credential" | `TestDistantMembersSignABurstAtTheStartOfAPartition` must pass, and a new expected failure has twice its round trip. The topology of `signingtest` lists the credential `flood`, which signers now look up. | Stricter; the same loads. |
+| 5defd74, f1b51a8 | `TestDistantMembersSignABurstAtTheStartOfAPartition` must pass, and a new expected failure has twice its round trip. The topology of `signingtest` lists the credential `flood`, which signers now look up. | Stricter; the same loads. |
 | "Replace the tests of resolutions, ties and saved orders" | [Serialized orders](serialized-orders.md). No two versions conflict, so the tests of resolving them go with the code: `TestBackupFollowsAReplacementThatAResolutionHides`, `TestOrderBesideARivalNeedsNoFormerOperators`, `TestOrderUnitesMembersWithAHandoverAndWithItsRival`, `TestPushResolvesATieOfTwoHandovers`, `TestPushResolvesATieWithSeveralUnconfirmedOrders`, `TestReconcileKeepsAnOrderConfirmedWithoutAnAddedGroup`, `TestReconcileKeepsTheHomeGroupsBesideAnUnpushedGroup`, `TestResolutionDiscardsNoGroupThatAnEarlierReleaseAdded`, `TestResolutionDiscardsOnlyAnUnsentReadmission`, `TestResolutionKeepsAConfirmedReplacementBesideTwoUnsentOnes`, `TestResolutionKeepsADiscardedAuthorityButNoRetiredOne`, `TestResolutionKeepsARecoveryOrderThatMembersMayHaveUsed`, `TestResolutionKeepsAnUnconfirmedRevocationOfAnApprovedOrder`, `TestResolutionKeepsTheConfirmedOfTwoAddedGroups`, `TestResolutionKeepsTheConfirmedOrderOfAnEvenlySplitGroup`, `TestResolutionKeepsTheKeyRecoveriesOfBothSides`, `TestResolutionKeepsTheReadmissionOfALostNode`, `TestResolutionLeavesTheFourthShareInService`, `TestResolutionPrefersTheOrderWithAReplacement`, `TestResolutionRepeatsAReplacementWhoseSerialTheRivalUsed`, `TestResolutionReportsAKeptReadmission`, `TestResolutionRestoresNoLostCheckpoint`, `TestResolutionRevokesOnlyTheCredentialsThatTheRivalRevoked`, `TestResolutionThatTakesOverAGroupIsPushed`, `TestRivalDocumentRestoresNoRetiredAuthority`. | Their properties (no confirmed order is undone, no revoked credential or replaced machine returns) are checked by `provision/model_test.go`, `scenario/certification_test.go` and `cmd/dilmun/twodirectories_test.go`. |
 | The same | The directory saves no uncertified version, and the log decides a replacement. Deleted: `TestDiscardedAddressLeavesTheCertificateOfThePresentHost`, `TestDiscardedGroupServesNoCreation`, `TestFormerRevocationIsSignedAgainOnlyIfAGroupHoldsIt`, `TestIgnoredReplacementStaysUnconfirmedAndAllowsAnother`, `TestOrderSkipsAnUnstartedGroupAfterARecoveryOrder`, `TestOrdersFailWhileADiscardedReplacementKeepsItsSeat`, `TestRestoredDirectoryTrustsTheCAOfAConflictingRetirement`, `TestRevocationByOneOperatorIsNoConflictWithAWaitingOrder`, `TestRevocationSendsNoSavedOrderAgainstARunningNode`, `TestSavedRetirementCutsOffNoMajority`, `TestUnverifiedReplacementStaysUnconfirmed`. | Replaced by `provision/follow_test.go`, `topology/order_test.go`, `groupstate/topology_test.go` and `cmd/dilmun/root_test.go`. |
 | The same | `TestTransferAppliesOnlyInAnEntryOfTheCurrentFormat`, `TestTransferNeedsThePresentConsentOfItsOperators` become the tests of `consent_test.go` and `groupstate/topology_test.go`. Renamed and ported: `TestBackupWithUnsentReplacementsCertifiesNoReplacedMachine`, `TestLaterOrderSkipsAnUnstartedGroupAfterAnUndoneOrderForItsMember`, `TestOldGroupsKnowAnAddedGroupBeforeItHasAKey`, `TestRestoredDirectoryWithASavedOrderReachesNodesOfANewCA`, `TestRevocationOfADiscardedCredentialHidesNoResolutionFromTheLog`. The simulator's `UpdateTopology` derives signed orders from the changed document, and `HasTopology` compares orders too. `TestRemedyOfOneMemberSelectsNoOldRoster` tests `fetchOrderRosters` alone. `TestMemberWithoutFilesStopsSigningAtALaterTopology` moves the root or readmits a node, because no other version exists without a quorum. `TestOperatorCannotVoidHerRemovalByRevoking` expects that the revocation is ignored, not refused. In `TestPartialRevocationOfAReplacedOperatorBlocksNoOther`, `fleet push` names the dropped revocation in a warning, and no longer fails. `TestFirstKeyOfAnAddedGroupNeedsNoOtherGroup` must pass. | Only the root must know an added group before its first key; otherwise as strict. A second model checked it. |
 | | `./test` runs in a private network namespace. Before, the isolating tests put their packet filter rules, for their own ports, on the host. | No test changes. |
-| "Change a test: unread responses must leave memory for others" | `TestUnreadResponsesOfSeveralCredentialsLeaveMemoryForOthers` must pass. | Stricter; the same load. |
+| 7cf8147, 0ff5497 | `TestUnreadResponsesOfSeveralCredentialsLeaveMemoryForOthers` must pass. | Stricter; the same load. |
 | "Change tests: follow two signatures that the audit log needs" | The tests of `node/audit` pass `AppendTopology` a `Signed`, and `sessionCase.verifyRequest` drops the new first result of `VerifySigner`. | The same steps and assertions. |
 | 25d1a05f | The simulator's convergence also waits for a [held epoch switch](epoch-switch.md), during which a member is `current` with a pending update. The planted bug `acknowledge-before-store` follows its line. | A second model found it stricter. |
 | 523509c6 | The dialer's test link has a coordinator. | The same steps and assertions. |
