@@ -84,7 +84,7 @@ func requireAgentError(t *testing.T, err error, code apierror.Code, outcome apie
 func TestPythonExampleSignsThroughAgent(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	agent := c.startAgent()
-	key, err := c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{RequestID: "python-example"})
+	key, err := c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{Label: "python-example"})
 	require.NoError(t, err)
 	runExample := func() ([]byte, error) {
 		return exec.CommandContext(c.ctx, "python3", "../examples/python/sign.py", agent.socketPath, "text").CombinedOutput()

@@ -55,8 +55,8 @@ class AgentConnection(http.client.HTTPConnection):
 
 def run_example(socket_path, message="hello"):
     agent = AgentConnection(socket_path)
-    # The request ID names the same key in every run.
-    creation = {"scheme": "ed25519", "count": 1, "authorization": {"requestId": "python-example"}}
+    # The label names the same key in every run.
+    creation = {"scheme": "ed25519", "count": 1, "label": "python-example"}
     key_id = agent.call_method("KeyService/CreateKeys", creation)["keys"][0]["keyId"]
     address = agent.call_method("KeyService/GetKey", {"keyId": key_id})["addresses"]["solana"]
     signature = agent.sign_message(key_id, message.encode())
