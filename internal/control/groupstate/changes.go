@@ -73,7 +73,8 @@ func (s *State) observeRequest(request *auth.Request) func() {
 		}
 		return s.Outcomes[GetRequestKey(request)]
 	}
-	if request == nil || findOutcome() != nil || s.isRepeatedLabel(request) {
+	// A creation has an outcome with keys only if its first name has keys.
+	if request == nil || s.isRepeatedLabel(request) || request.Operation != auth.CreateKey && findOutcome() != nil {
 		return func() {}
 	}
 	return func() {

@@ -233,26 +233,48 @@ func (s *State) verifySeals(record *Record) error {
 	return nil
 }
 
+// expandedKeys is the costly part of a new shard. The leader needs it twice: to check the record, and to apply it.
+type expandedKeys struct {
+	curve                curve.ID
+	weightSeed           [32]byte
+	publicKeys, checksum []byte
+}
+
+// expandKeys keeps its last result. The weight seed is a hash of keyVector.
+func (s *State) expandKeys(subject Subject, keyVector []byte) (keys expandedKeys, err error) {
+	keys = expandedKeys{curve: subject.Curve, weightSeed: DeriveWeightSeed(keyVector)}
+	if last := s.lastExpandedKeys; last.curve == keys.curve && last.weightSeed == keys.weightSeed {
+		return last, nil
+	}
+	if keys.publicKeys, err = sharing.ExpandKeyVector(subject.Curve, keyVector); err != nil {
+		return keys, err
+	}
+	keys.checksum, err = sharing.ComputeKeyChecksum(subject.Curve, sharing.DeriveWeights(subject.Curve, keys.weightSeed, subject.SlotCount), keys.publicKeys)
+	if err == nil {
+		s.lastExpandedKeys = keys
+	}
+	return keys, err
+}
+
 // buildShard returns the shard that a key generation record describes, at epoch 0.
-func buildShard(record *Record) (*Shard, error) {
+func (s *State) buildShard(record *Record) (*Shard, error) {
 	subject := record.Plan.Subject
 	if expected := subject.SlotCount * subject.Curve.GetPointSize(); len(record.KeyVector) != expected {
 		return nil, fmt.Errorf("the key vector has %d bytes, expected %d", len(record.KeyVector), expected)
 	}
-	publicKeys, err := sharing.ExpandKeyVector(subject.Curve, record.KeyVector)
+	keys, err := s.expandKeys(subject, record.KeyVector)
 	if err != nil {
 		return nil, err
 	}
 	shard := &Shard{
-		Curve: subject.Curve, SlotCount: subject.SlotCount, WeightSeed: DeriveWeightSeed(record.KeyVector),
-		PublicKeys: publicKeys, PublicKeysHash: sha256.Sum256(publicKeys), ChainSeed: codec.ComputeDigest("chain-seed", record.Commitments),
+		Curve: subject.Curve, SlotCount: subject.SlotCount, WeightSeed: keys.weightSeed, KeyChecksum: keys.checksum,
+		PublicKeys: keys.publicKeys, PublicKeysHash: sha256.Sum256(keys.publicKeys), ChainSeed: codec.ComputeDigest("chain-seed", record.Commitments),
 		keyCache: make([]keyring.CachedKey, subject.SlotCount),
 	}
 	if subject.IsForImports() {
 		shard.Imports = &ImportSlots{}
 	}
-	shard.KeyChecksum, err = sharing.ComputeKeyChecksum(shard.Curve, shard.DeriveWeights(), publicKeys)
-	return shard, err
+	return shard, nil
 }
 
 // DeriveWeights returns the weights of the checksums in the shard's records.
@@ -297,7 +319,7 @@ func (s *State) prepareRecord(record *Record) (func(), error) {
 	subject := record.Plan.Subject
 	shard := s.GetShard(subject.Shard)
 	if subject.IsKeygen() {
-		shard, err = buildShard(record)
+		shard, err = s.buildShard(record)
 	} else if len(record.KeyVector) > 0 {
 		err = errors.New("a refresh record has a key vector")
 	}

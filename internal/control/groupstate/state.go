@@ -199,9 +199,10 @@ type State struct {
 	topology                    *topology.Topology
 	loggedCache, candidateCache documentCache
 	effects                     Effects
-	// verdicts is nil until VerifyRequests.
-	verdicts    *verdictCache
-	joinedSteps joinedSteps
+	// verdicts is nil until the first request.
+	verdicts         *verdictCache
+	lastExpandedKeys expandedKeys
+	joinedSteps      joinedSteps
 }
 
 // Effects tells the caller of ApplyEntry what changed.

@@ -51,16 +51,35 @@ func (c *verdictCache) verifyOnce(verify func() error, kind string, input ...any
 	return getVerdict()
 }
 
-// VerifyRequests verifies the signatures of untrusted commands' requests in parallel, so that CheckCommand and ApplyEntry need not.
-func (s *State) VerifyRequests(requests []*auth.Request) {
-	if s.topology == nil || len(requests) == 0 {
-		return
-	}
-	if s.verdicts == nil {
+// runOnRequests calls task for each of count untrusted requests in parallel. task may only read the state, apart from caches that have their own locks.
+func (s *State) runOnRequests(count int, task func(index int)) {
+	if s.verdicts == nil && count > 0 {
 		s.verdicts = new(verdictCache)
 	}
-	if len(requests) > 1 {
-		// prepareRequest changes nothing but caches that have their own locks.
-		processors.RunInParallel(len(requests), func(i int) { _, _ = s.prepareRequest(requests[i]) })
-	}
+	processors.RunInParallel(count, task)
+}
+
+// VerifyRequests verifies the signatures of untrusted requests in parallel, so that CheckCommand and ApplyEntry need not.
+func (s *State) VerifyRequests(requests []*auth.Request) {
+	s.runOnRequests(len(requests), func(i int) {
+		// A single request gains nothing from being prepared twice.
+		if s.topology != nil && len(requests) > 1 {
+			_, _ = s.prepareRequest(requests[i])
+		}
+	})
+}
+
+// RequestCheck holds the results of CheckCommand and CountRequiredSlots for one request.
+type RequestCheck struct {
+	Err               error
+	RequiredSlotCount int
+}
+
+// CheckRequests checks untrusted requests in parallel, each as if it were the only command of the next entry.
+func (s *State) CheckRequests(requests []*auth.Request) []RequestCheck {
+	checks := make([]RequestCheck, len(requests))
+	s.runOnRequests(len(requests), func(i int) {
+		checks[i] = RequestCheck{s.CheckCommand(&Command{Request: requests[i]}), s.CountRequiredSlots(requests[i])}
+	})
+	return checks
 }

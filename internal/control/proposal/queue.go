@@ -4,6 +4,7 @@ package proposal
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"maps"
 	"slices"
 	"time"
@@ -52,7 +53,9 @@ type queuedCommand struct {
 	from    seat.Index
 	// receivedAt is the time of the command's last repetition.
 	receivedAt time.Duration
-	isVerified bool
+	// check belongs to a request, and holds for the state before the entry nextIndex.
+	check     groupstate.RequestCheck
+	nextIndex uint64
 }
 
 // View is the leader's knowledge of its group at one time.
@@ -74,10 +77,15 @@ func FitsQueue(command *groupstate.Command) bool {
 
 // AddCommand reports whether the command is new and within the limits. A repetition keeps it in the queue.
 func (q *Queue) AddCommand(from seat.Index, command *groupstate.Command, now time.Duration) bool {
-	if !FitsQueue(command) {
+	if command.Request != nil {
+		// The check of a request covers no other field.
+		command = &groupstate.Command{Request: command.Request}
+	}
+	data := codec.Marshal(command)
+	if len(data) > maxCommandSize {
 		return false
 	}
-	digest := codec.ComputeDigest("command", command)
+	digest := sha256.Sum256(data)
 	if item := q.byDigest[digest]; item != nil {
 		item.receivedAt = now
 		return false
@@ -118,12 +126,12 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 	if len(q.items) == 0 {
 		return commands
 	}
-	q.verifyRequests(view.State)
 	freeSlots, isReserved := map[curve.ID]int{}, map[curve.ID]bool{}
 	for _, c := range curve.IDs {
 		freeSlots[c] = view.State.CountFreeSlots(c)
 	}
 	canGenerate := view.Scheduler.CanGenerate(view.State, view.Live)
+	checkRequests(view.State, q.items[:min(len(q.items), groupstate.MaxCommandCount)])
 	q.items = slices.DeleteFunc(q.items, func(item *queuedCommand) bool {
 		command := item.command
 		isFresh := view.Now-item.receivedAt < queueTimeout
@@ -132,8 +140,12 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 			q.AwaitsExchanges = q.AwaitsExchanges || isBlocked
 			return false
 		}
+		if isFresh {
+			// A later item gets its turn only if earlier ones wait or are dropped.
+			checkRequests(view.State, []*queuedCommand{item})
+		}
 		if request := command.Request; isFresh && request != nil && request.Operation == auth.CreateKey && request.Scheme.IsValid() {
-			keyCurve, slotCount := request.Scheme.GetCurve(), view.State.CountRequiredSlots(request)
+			keyCurve, slotCount := request.Scheme.GetCurve(), item.check.RequiredSlotCount
 			if canGenerate && freeSlots[keyCurve] < slotCount {
 				view.Scheduler.ExhaustedCurve = cmp.Or(view.Scheduler.ExhaustedCurve, keyCurve)
 				return false
@@ -151,7 +163,7 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 			}
 			isReserved[keyCurve] = true
 		}
-		if isFresh && view.admitCommand(command) && q.admitRepaired(command.Repaired, commands, view) {
+		if isFresh && view.admitCommand(item) && q.admitRepaired(command.Repaired, commands, view) {
 			commands = append(commands, *command)
 		}
 		delete(q.byDigest, item.digest)
@@ -161,19 +173,26 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 	return commands
 }
 
-// verifyRequests has the state verify the new requests of the next entry together.
-func (q *Queue) verifyRequests(state *groupstate.State) {
-	var unverified []*auth.Request
-	for _, item := range q.items {
-		if item.command.Request != nil && !item.isVerified && len(unverified) < groupstate.MaxCommandCount {
-			unverified, item.isVerified = append(unverified, item.command.Request), true
+// checkRequests checks together those requests among items that have no check for this state.
+func checkRequests(state *groupstate.State, items []*queuedCommand) {
+	var unchecked []*queuedCommand
+	var uncheckedRequests []*auth.Request
+	for _, item := range items {
+		if item.command.Request != nil && item.nextIndex != state.Index+1 {
+			unchecked, uncheckedRequests = append(unchecked, item), append(uncheckedRequests, item.command.Request)
 		}
 	}
-	state.VerifyRequests(unverified)
+	for i, check := range state.CheckRequests(uncheckedRequests) {
+		unchecked[i].check, unchecked[i].nextIndex = check, state.Index+1
+	}
 }
 
 // admitCommand checks a command against the state.
-func (v *View) admitCommand(command *groupstate.Command) bool {
+func (v *View) admitCommand(item *queuedCommand) bool {
+	command := item.command
+	if command.Request != nil {
+		return item.check.Err == nil
+	}
 	err := v.State.CheckCommand(command)
 	if rotation := command.Rotation; err == nil && rotation != nil && rotation.Seat.IsValid() {
 		return v.OldKeys.Has(rotation.Seat) || v.Scheduler.AdmitEarlyRotation(v.State, rotation.Seat)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -59,12 +60,14 @@ func ComputePublicShares(c curve.ID, shares []byte) ([]byte, error) {
 // pass VerifyChecksums, with weights that depend on it.
 func CombinePublicShares(c curve.ID, vectors [seat.Threshold][]byte) (keyVector []byte, err error) {
 	var publicShares [seat.Threshold][]curve.Point
+	var errs [seat.Threshold]error
+	processors.RunInParallel(len(vectors), func(i int) { publicShares[i], errs[i] = decodePoints(c, vectors[i]) })
 	for i, vector := range vectors {
 		if len(vector) != len(vectors[0]) {
 			return nil, newMalformedError("public shares of seat %d have %d bytes, those of seat 0 have %d", i, len(vector), len(vectors[0]))
 		}
-		if publicShares[i], err = decodePoints(c, vector); err != nil {
-			return nil, fmt.Errorf("public shares of seat %d: %w", i, err)
+		if errs[i] != nil {
+			return nil, fmt.Errorf("public shares of seat %d: %w", i, errs[i])
 		}
 	}
 	keys := publicShares[0]
