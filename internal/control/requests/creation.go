@@ -9,9 +9,9 @@ import (
 // The backlog is the weighted sum of the creations that the log has yet to decide. See journal/key-placement.md.
 const (
 	maxCreationBacklog = 256
-	// A creation weighs 1, or delayedWeight once it has waited for maxCreationDelay. That covers 2 entries across regions.
+	// A creation weighs 1, or delayedWeight once it has waited for maxCreationDelay. That covers an election across regions.
 	delayedWeight    = 16
-	maxCreationDelay = 500 * time.Millisecond
+	maxCreationDelay = 3 * time.Second
 	// shardWeight is added per shard that must first be generated. It keeps what a whole group has admitted within requestTimeout.
 	shardWeight = 86
 )
