@@ -54,11 +54,12 @@ func TestBacklogLimitsCreations(t *testing.T) {
 		delay    time.Duration
 		expected int
 	}{
-		"a burst":                          {keyCount: 1, spareCount: shardSize, expected: 256},
-		"a slow log":                       {keyCount: 1, spareCount: shardSize, delay: time.Second, expected: 16},
-		"whole shards, without spare keys": {keyCount: shardSize, expected: 3},
-		"whole shards, with 2 spare ones":  {keyCount: shardSize, spareCount: 2 * shardSize, expected: 5},
-		"whole shards, and a slow log":     {keyCount: shardSize, delay: time.Second, expected: 3},
+		"a burst":                             {keyCount: 1, spareCount: shardSize, expected: 256},
+		"a slow log":                          {keyCount: 1, spareCount: shardSize, delay: time.Second, expected: 19},
+		"an election of 3 s at 25 per second": {keyCount: 1, spareCount: shardSize, delay: 40 * time.Millisecond, expected: 87},
+		"whole shards, without spare keys":    {keyCount: shardSize, expected: 3},
+		"whole shards, with 2 spare ones":     {keyCount: shardSize, spareCount: 2 * shardSize, expected: 5},
+		"whole shards, and a slow log":        {keyCount: shardSize, delay: time.Second, expected: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var tracker Tracker
