@@ -1,0 +1,63 @@
+# The cost of a sign-up
+
+2.5 million wallets must be created in 20 minutes on 32 cores, one request each, which is 2,100 per second. Across groups, a label
+and a request ID together may cost twice a label. A sign-up here has a label and a passkey owner, who signs the creation.
+
+## Roofline
+
+With all hyperthreads busy, an Ed25519 verification takes 105 µs and a passkey's assertion 170 µs. Each of 7 members verifies both, and computes the tweaked key in 25 µs.
+Four of them serve an HTTP call and sign an attestation, in about 200 µs each. Key generation adds 0.25 ms. That is 3.2 ms, or 7,000 per second on 32 cores with the client's 1.3 ms.
+The log has one entry in flight, so the leader's serial time per request is a second limit.
+
+## Measurements
+
+`scripts/benchmark/signup.sh` with 256 requests in flight, on an idle machine of 32 cores with ext4. The two builds alternated, 3 runs each. CPU is that of all nodes, in ms per wallet.
+
+| | 5b981c35: per second; CPU | 03cca895: per second; CPU |
+| --- | --- | --- |
+| 1 group, label | 730, 793, 818; 10.6, 9.9, 9.5 | 1,431, 1,699, 1,666; 8.2, 6.8, 7.0 |
+| 4 groups, label | 1,364, 1,582, 1,601; 14.4, 13.0, 13.0 | 1,441, 2,022, 1,998; 11.7, 9.7, 9.9 |
+| 4 groups, both names | 184, 274, 255; 144, 107, 115 | 693, 956, 918; 29.7, 24.4, 25.3 |
+
+The old build refused 11 to 15% of the requests in one group, and the new one none. The first pair of runs lost CPU time to the host.
+In that pair, the new build did not finish 400,000 wallets in 130 s with 1,024 in flight. **Both names still cost 2.5 times a label.**
+
+Across regions with round trips of up to 66 ms, 25 sign-ups per second with a label had a p99 of 309 and 324 ms, with the leader in the largest region.
+
+## One group
+
+Only the first row was measured by itself, on 4 cores of a busy machine.
+
+| change | gain |
+| --- | --- |
+| Verify the credential's covering signature first. Cache verdicts, verify an entry's requests in parallel, and compute their public keys together. Look up a decision only after a new entry. | 15.1 to 6.8 ms. It was 12.5 ms while the owners' signatures were not yet cached. |
+| The API and the log share the memory of valid signatures. | 4 of 11 verifications of the credential. |
+| The leader checks its queue in parallel, expands a new shard once, and decodes the public shares in parallel. | By the profile, about 140 of its 400 µs per request. It came after the table above. |
+
+The log already batched its entries and certificates, so a wrong guess was that those were the cost. Repeated verification on the control goroutine was.
+What remains is flat: signatures are a third, hashing of CBOR 9%, the collector 6%, and each member spends some milliseconds on an entry of any size.
+
+## Both names
+
+| change | calls saved of 45 |
+| --- | --- |
+| Propose the request ID's pass without a query. A decided step answers as a query would. | 4 |
+| Show the home's attestations to the endorsers. | 16 |
+| A member that has applied the entry of both names follows no route for the same statement. | 12 |
+| One endorsement covers a Merkle tree of a node's waiting steps. | Up to 4, and the log's 28 verifications. |
+
+A model's review found that a flag in the label's record, or one bound to the expiry, would give keys to a copy that the other home had rejected. So the memory is per statement, and is not stored.
+
+Three things showed only under load:
+
+- The SDK asked another member every 300 ms, and each repeated all steps: 35 calls in place of 10. It now waits 1 s for a member that answers probes.
+- An overloaded member refused the last step, after the costly ones, and the retries kept it overloaded. It now refuses the first.
+- A creation counted as delayed after 200 ms, which every one takes across regions. With 500 ms, a slow election still refused some. It is now 3 s.
+
+Not built: a batch of passes in one call to the home, which would remove most of the 4 calls and 20 verifications that remain. The SDK picks a member at random, so batches are small.
+Both names also need 1.75 entries per wallet, and the entries' fixed cost weighs more at the lower rate.
+
+## The names of log format 1
+
+Their rules are in `control/migration/format1`. They cannot become ordinary steps, because the state has only [hashes](endorsed-steps.md#conversion) of the requests.
+The state machine keeps an adapter, the flags that mark converted records, and `isUnrelatedID` for the labels of formats 2 and 3.
