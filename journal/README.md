@@ -67,6 +67,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Measuring absence](absence.md), replaced by [admission by evidence](admission-by-evidence.md)
 - [What a corrupt leader may consume](leader-budgets.md)
 - [The cost of catching up](catch-up-cost.md)
+- [Repair, catch-up and spare keys of a full group](repair-pipeline.md)
 - [What the control plane costs](control-plane-cost.md)
 - [Splitting the member](member-split.md)
 
@@ -87,6 +88,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Final errors of changes](final-errors.md)
 - [Placement of created keys](key-placement.md)
 - [Endorsed steps, shortcuts and the conversion of early names](endorsed-steps.md)
+- [The cost of a sign-up](sign-up-cost.md)
 - [Labels, request IDs and owners that lost money](wallet-names.md)
 - [Owner types and proof of possession](owners.md)
 - [Passkeys, owner sets and recovery](passkeys-and-recovery.md)

@@ -843,3 +843,6 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 523509c6 | The dialer's test link has a coordinator. | The same steps and assertions. |
 | 40ef7843 | Without the helpers, `TestSpareTicketsLeaveTheStockToSessions` allows 64 spare offers per second instead of none, and requires an undelayed session after them. | **Weaker** by [design](region-target.md#causes). A second model checked the bound. |
 | "Change a test: expect the role import among the known ones" | `TestMonitorReadsOnlyTheStatus` expects `import` in the error's list of roles. | The role is new. |
+| daee63f7 | The simulator's checker compares the outcomes of a creation by value. The table of names returns copies, so equal outcomes had different addresses. | As strict, by a second model's review. |
+| d655d3dc, cbe8c44c, a518f168, 3ba888ba, 03cca895, "Use a label in the Python example" | Tests follow changed interfaces: `Creator`, a helper's attempts by shard, package `format1`, `EndorseSteps`, `Fetch`, and the example's label. | The assertions are the same. |
+| "Change a test: a slow log admits 3 more creations" | `TestBacklogLimitsCreations` expects 19 in place of 16, because a creation now counts as [delayed after 3 s](sign-up-cost.md). It has a new case for an election. | **Looser by design.** It follows the product's limit exactly, by a second model's review. |
