@@ -80,6 +80,9 @@ func (g *Group) dropDecidedOrders() {
 	}
 }
 
+// GetTopologyID returns the ApprovedID of the topology that the node's member has adopted last.
+func (n *Node) GetTopologyID() topology.ID { return n.topology.ApprovedID }
+
 // HasTopology reports whether a node with the given status has the latest topology.
 func (g *Group) HasTopology(status *member.Status) bool {
 	g.dropDecidedOrders()
