@@ -22,7 +22,7 @@ var candidateSeedCount = flag.Uint64("candidate-seeds", 3, "the number of seeds 
 type candidateRun struct {
 	*cluster
 	random *rand.Rand
-	// adoptedIDs holds the first ID that any member has adopted for each version.
+	// adoptedIDs holds the first ID that the log has accepted, or any member has adopted, for each version.
 	adoptedIDs map[uint64]topology.ID
 }
 
@@ -55,7 +55,8 @@ func (r *candidateRun) certifyNextVersion() {
 		maxAbsence := time.Duration(200+r.random.IntN(3)) * time.Hour
 		candidate = r.ProposeTopology(r.drawSeats(1), func(next *topology.Topology) { next.Settings.MaxAbsenceMS = maxAbsence.Milliseconds() })
 	}
-	lossChance := 0.5
+	// Without signatures, the accepted candidate stays open for its rivals.
+	lossChance := []float64{0.5, 1}[r.random.IntN(2)]
 	r.interceptMessages(func(packet *simulator.Packet, message *member.Message) bool {
 		if message.CandidateSignature != nil && corrupt.Has(packet.From.Seat) {
 			logged := r.GetCertifiedState().GetCandidate()
@@ -113,15 +114,19 @@ func (r *candidateRun) applyRandomFault() {
 
 // checkAdoptedIDs returns false, so that RunUntil calls it after each event.
 func (r *candidateRun) checkAdoptedIDs() bool {
-	for _, node := range r.Nodes {
-		if node.Member == nil {
-			continue
-		}
-		id := node.GetTopologyID()
+	recordID := func(id topology.ID) {
 		if first, ok := r.adoptedIDs[id.Version]; ok && first != id {
-			r.Failf("seat %d has adopted %v, and another member %v", node.Seat, id, first)
+			r.Failf("version %d has the IDs %v and %v", id.Version, first, id)
 		}
 		r.adoptedIDs[id.Version] = id
+	}
+	if candidate := r.GetCertifiedState().GetCandidate(); candidate != nil {
+		recordID(candidate.ApprovedID)
+	}
+	for _, node := range r.Nodes {
+		if node.Member != nil {
+			recordID(node.GetTopologyID())
+		}
 	}
 	return false
 }
