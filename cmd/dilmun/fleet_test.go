@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -93,13 +95,30 @@ func (f *testFleet) enrollGroup() {
 	f.runCommand("fleet push")
 }
 
-func planFleet(t *testing.T) *testFleet {
+// reserveAddressPrefix returns a /24 of loopback addresses that no other testFleet uses, also in another process.
+func reserveAddressPrefix(t *testing.T) string {
+	for {
+		prefix := fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(256))
+		listener, err := net.Listen("tcp", fmt.Sprint(prefix, "254:", fleetPort))
+		if errors.Is(err, syscall.EADDRINUSE) {
+			continue
+		}
+		require.NoError(t, err)
+		t.Cleanup(func() { assert.NoError(t, listener.Close()) })
+		return prefix
+	}
+}
+
+func planFleet(t *testing.T) *testFleet { return planHomeGroups(t, 1) }
+
+// planHomeGroups puts one node of each group on each of 7 machines.
+func planHomeGroups(t *testing.T, groupCount int) *testFleet {
 	if runtime.GOOS != "linux" {
 		t.Skip("the test needs all of 127.0.0.0/8 on the loopback interface")
 	}
 	f := &testFleet{
 		shell:         newClusterShell(t).useProfile("operator/profile.json"),
-		addressPrefix: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(256)),
+		addressPrefix: reserveAddressPrefix(t),
 		processes:     map[int]*exec.Cmd{},
 	}
 	t.Cleanup(func() {
@@ -113,7 +132,7 @@ func planFleet(t *testing.T) *testFleet {
 	})
 	var hosts strings.Builder
 	for machine := range 7 {
-		fmt.Fprintf(&hosts, "%s,zone-%d\r\n", f.getHost(machine), machine)
+		fmt.Fprintf(&hosts, "%s,zone-%d,%d\r\n", f.getHost(machine), machine, groupCount)
 	}
 	require.NoError(t, os.WriteFile(f.getPath("hosts.csv"), []byte(hosts.String()), 0o600))
 	f.planGroup("init --refresh-interval 10s " + smallShards + f.createOperators("alice", "bob", "carol"))
