@@ -291,8 +291,9 @@ func (o *orderTest) followRemedies() {
 			return err
 		}
 		for _, node := range report.Nodes {
-			if match := remedyPattern.FindStringSubmatch(node.Remedy); match != nil && node.State == client.NodeFrozen {
+			if match := remedyPattern.FindStringSubmatch(node.Remedy); match != nil && (node.State == client.NodeFrozen || strings.Contains(node.WaitingFor, "replaced operators")) {
 				o.giveOrder(source, match[1], func() {})
+				return fmt.Errorf("node %d has asked for an order: %s", node.Node, node.Remedy)
 			}
 			if !isPushed || node.State != client.NodeCurrent || node.TopologyVersion != report.Nodes[0].TopologyVersion {
 				err = fmt.Errorf("pushed: %t; status: %+v", isPushed, node)

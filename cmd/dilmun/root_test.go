@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -158,4 +159,32 @@ func TestOneOrderReplacesTheMachinesOfTwoZones(t *testing.T) {
 	require.Empty(t, signed.Orders, "the same approvals publish the addresses")
 	f.killNodes(0, 2, 3)
 	require.ElementsMatch(t, []int{1, 4, 5, 6}, f.backend.signAndVerify(key, key.PublicKey, "").Signers)
+}
+
+// Three members confirm a declare-lost, and the other four log a handover without it.
+func TestStatusNamesALossThatAHandoverHasOvertaken(t *testing.T) {
+	f := startFleet(t)
+	other := f.copyOperatorDirectory("other")
+	killNodes := func(nodes ...int) (installations []provision.Installation) {
+		for _, node := range nodes {
+			installations = append(installations, f.killNode(node))
+		}
+		return installations
+	}
+	majority := killNodes(1, 4, 5, 6)
+	other.runOrder("node declare-lost 1")
+	minority := killNodes(0, 2, 3)
+	f.startNodes(majority)
+	for _, installation := range majority {
+		f.waitForState(installation.Node, client.NodeCurrent)
+	}
+	f.proposeOrder("fleet set-operators %s", f.createOperators("alice", "bob", "dave"))
+	f.submitProposal("alice", "bob")
+	f.startNodes(minority)
+	require.Eventually(t, func() bool { return strings.Contains(f.getStatus().Nodes[2].Remedy, "`dilmun node readmit 1`") }, waitTimeout, pollInterval)
+
+	f.runOrder("node readmit 1")
+	f.runCommand("fleet wait --all")
+	killNodes(4, 5, 6)
+	f.backend.retryCommand("key create --scheme ed25519")
 }

@@ -172,6 +172,9 @@ func (m *Member) explainState(state State, claim *recovery.Status) (waitingFor s
 		return m.explainMinorityBranch()
 	case m.log.GetConflicts() != 0:
 		return fmt.Sprintf("a fifth signature: nodes %v report a conflicting log", m.listNodes(m.log.GetConflicts())), recovery.RemedyConflictingLog, 0
+	case m.findUnloggedLosses() != 0:
+		lost := m.findUnloggedLosses()
+		return fmt.Sprintf("an operator order for nodes %v, which it refuses by an order of replaced operators that the log lacks", m.listNodes(lost)), recovery.RemedyUnloggedLoss, lost
 	// An expired member that 3 peers accept does not ask for the order itself.
 	case expired != 0 && (!m.log.IsVoting() || !m.hasQuorum()):
 		return fmt.Sprintf("an operator order for nodes %v, which it needs and refuses for their absence", m.listNodes(expired)), recovery.RemedyExpiredPeers, expired
@@ -195,6 +198,18 @@ func (m *Member) explainState(state State, claim *recovery.Status) (waitingFor s
 		return "the rest of the retained log", recovery.RemedyBackfill, m.getBackfillSources()
 	}
 	return "", recovery.RemedyNone, 0
+}
+
+// findUnloggedLosses returns the seats whose declaration as lost this member keeps, although a handover has preceded it in the log.
+func (m *Member) findUnloggedLosses() (lost seat.Set) {
+	logged := m.state.GetLoggedTopology()
+	for _, order := range m.topology.Orders {
+		if order.Kind == topology.OrderAdmission && order.Lost && m.topology.getOrders(order.Seat).Lost &&
+			logged != nil && logged.Authority == m.topology.Authority && !logged.HasPresentOperators(&order) && !logged.Groups[order.Group].Members[order.Seat].Lost {
+			lost = lost.With(order.Seat)
+		}
+	}
+	return lost
 }
 
 // listUnrepairableShards returns up to maxListedShardCount of the missing shards that too few reachable peers hold.

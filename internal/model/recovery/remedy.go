@@ -35,6 +35,8 @@ const (
 	RemedyMissingShards
 	// RemedyBackfill names the peers that have the retained log.
 	RemedyBackfill
+	// RemedyUnloggedLoss names the seats that replaced operators have declared lost, by an order that the log lacks.
+	RemedyUnloggedLoss
 )
 
 // Remedy is the typed form of a member's advice. Package advice renders it.

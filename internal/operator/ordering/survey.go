@@ -17,8 +17,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// maxFetchCount bounds the documents that are downloaded at once.
-const maxFetchCount = 16
+const (
+	// maxFetchCount bounds the documents that are downloaded at once.
+	maxFetchCount = 16
+	// maxUnloggedOrderCount is below the step of a serial that approvers accept.
+	maxUnloggedOrderCount = 256
+)
 
 // Survey is what the answering nodes hold. It believes a statement about a log only from 4 proven members of its group.
 type Survey struct {
@@ -30,6 +34,8 @@ type Survey struct {
 	RefusedOrders []topology.SignedOrder
 	// DroppedRevocations holds the credentials that are valid in Topology, because no log took a replaced operator's revocation.
 	DroppedRevocations []string
+	// UnloggedLosses holds the declarations of replaced operators that Topology lacks, and by which some members refuse a node.
+	UnloggedLosses []topology.Order
 	// Rivals holds the bodies that other groups have logged, and that conflict with Topology.
 	Rivals []*topology.Signed
 	// RootTopology is the body in the root's log, or nil if that is unknown, or an earlier one of the same term.
@@ -124,6 +130,11 @@ func NewSurvey(own *topology.Signed, receipts []client.TopologyReceipt, document
 	}
 	for _, signed := range documents {
 		s.DroppedRevocations = append(s.DroppedRevocations, s.Topology.ListUndoneRevocations(signed)...)
+		for _, order := range signed.Orders {
+			if order.Kind == topology.OrderAdmission && order.Lost && int(order.Group) < len(s.Topology.Groups) && !s.Topology.HasOrder(order.ID) {
+				s.UnloggedLosses = append(s.UnloggedLosses, order.Order)
+			}
+		}
 	}
 	s.DroppedRevocations = slices.Compact(slices.Sorted(slices.Values(s.DroppedRevocations)))
 	// An order that the directory itself has overridden is no loss.
@@ -178,6 +189,17 @@ func (s *Survey) isRival(logged *topology.Signed) bool {
 		}
 	}
 	return s.Topology.CheckAuthority(logged.Authority) != nil
+}
+
+// OverrideUnloggedLosses raises the serial of each admission above those of UnloggedLosses for its node. A forged serial raises none by much.
+func (s *Survey) OverrideUnloggedLosses(orders []topology.Order) {
+	for i, order := range orders {
+		for _, loss := range s.UnloggedLosses {
+			if order.Kind == topology.OrderAdmission && loss.GetNode() == order.GetNode() && loss.Serial < order.Serial+maxUnloggedOrderCount {
+				orders[i].Serial = max(orders[i].Serial, loss.Serial+1)
+			}
+		}
+	}
 }
 
 // IsLogged reports whether the order's group has it in its log.

@@ -143,6 +143,9 @@ func (o *Operator) signOrders(orders []topology.Order) error {
 	if err := checkSchema(o.Topology.Topology); err != nil {
 		return err
 	}
+	if o.Survey != nil {
+		o.Survey.OverrideUnloggedLosses(orders)
+	}
 	if !o.Topology.Operators.IsZero() {
 		return o.proposeOrders(orders)
 	}

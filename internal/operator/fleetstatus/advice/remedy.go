@@ -78,6 +78,8 @@ func describeRemedyKind(node int, remedy *recovery.Remedy) string {
 		return "start every member of the group, and mount or put back the latest shard files of those that lack them"
 	case recovery.RemedyBackfill:
 		return fmt.Sprintf("start or reconnect one of nodes %v", nodes)
+	case recovery.RemedyUnloggedLoss:
+		return "run " + formatOrders(group, remedy.Seats, "replace %d", " and ") + ", or " + readmitPeers
 	default:
 		return ""
 	}
