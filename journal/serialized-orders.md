@@ -26,8 +26,29 @@ The root's log checks everything that a group will check, or it could accept a c
 A review of the code found that approvers do not see most serials, so a proposal may raise each by at most 1,024.
 A test found one more fault: two readmissions of a former machine overrode a concurrent `declare-lost` of the new one. A replacement now resets the seat's counter.
 
+## A group whose machines are all gone
+
+No log can confirm its replacements, so the root certifies them as a version. One recovery order then names the copied snapshot, and a key recovery for that snapshot's roster, which counts the replacements as applied.
+As two orders they fail: the holder of the copy takes itself for the machine that it replaces. A new group in its place was rejected, because the hash of a name selects a group number for good.
+
+## Evidence
+
+| check | result |
+| --- | --- |
+| `TestRandomOrdersUndoNothing`: 14 processes, restored directories, a stopped root and moves of the root | 7 seeds with 160 steps; 20 of the steps had partitions, and 20 paused nodes. Seed 6 found the fault below. |
+| `TestRandomFaultsCertifyOneCandidatePerVersion` | 30 seeds |
+| `TestOrdersOfTwoDirectoriesUndoNothingInAModel` | 60 seeds of 30 orders |
+| Removing the check of the parent, the certificate, the seat's serial or an accepted candidate | Each fails a test. The last passed all tests until the simulator withheld the signatures and compared the log's candidates. |
+
+Three members had confirmed a `declare-lost`, and the other 4 then logged a handover without it. The 3 refused that node for good, no status said so, and a readmission lost the tie of serials.
+The log cannot take the order, because former operators could then declare every node lost. So those members ask for a new order, whose serial exceeds theirs.
+
+The random test exempts a credential that only the root had when the root moved. Its command warns of that.
+
 ## What remains
 
+- The source for orders grew by about 1,600 lines, against a target of 2,000 fewer. Certification and the orders' merge rules outweigh the deleted resolutions. The manifest's bookkeeping of former machines (`follow.go`, `former.go`, `reversal.go`) and the parsers of earlier releases stay.
+- No order marks a shard as lost, so a group that lacks one stays `repairing`.
 - A withdrawal loses against a replacement that 4 members have signed. Its command then fails, and a second `--withdraw` reverses the replacement.
 - After a recovery or a move of the root, a revocation waits for a group that has never started, because the record of its start may be lost.
 - A move of the root discards a version that only the former root has, unless that returns first.

@@ -23,6 +23,8 @@ type nodeReplaceCommand struct {
 	Port     int      `placeholder:"PORT" help:"The first of a single node's 3 new ports."`
 	Force    bool     `help:"Refuse the old nodes at once, although fewer than 4 other members are known to hold shares. A seat changes when 4 do."`
 	Withdraw bool     `help:"Give each seat back to the old node, if the group has not yet applied the replacement, or needs its shares."`
+
+	LostGroup bool `help:"Replace all 7 machines of a group whose keys are lost for good. The root confirms the order; see the runbook."`
 }
 
 // seatChange is one seat's part of a replace order.
@@ -35,6 +37,9 @@ func (c *nodeReplaceCommand) Run(ctx context.Context, session *operatorSession) 
 	changes, err := c.loadChanges(session)
 	if err != nil {
 		return err
+	}
+	if c.LostGroup {
+		return c.replaceLostGroups(ctx, session, changes)
 	}
 	if c.Withdraw && c.Request+c.Requests == "" {
 		return session.withdrawReplacements(ctx, c.Nodes)

@@ -14,9 +14,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-func (m *Member) getRosterID() recovery.RosterID {
-	id := recovery.RosterID{Digest: m.state.Roster.ComputeDigest()}
-	for _, member := range m.state.Seats {
+func getRosterID(state *groupstate.State) recovery.RosterID {
+	id := recovery.RosterID{Digest: state.Roster.ComputeDigest()}
+	for _, member := range state.Seats {
 		id.TimeMS = max(id.TimeMS, member.KeySetAtMS)
 	}
 	return id
@@ -85,7 +85,7 @@ func (m *Member) findRosterWithoutOwnKey() (id recovery.RosterID, isFound bool) 
 	}
 	var certifiedIndex uint64
 	if m.replica != nil {
-		certifiedIndex, id, isFound = m.state.Index, m.getRosterID(), !m.keys.HasKey(m.authority.getRoster().Keys[self])
+		certifiedIndex, id, isFound = m.state.Index, getRosterID(m.state), !m.keys.HasKey(m.authority.getRoster().Keys[self])
 		withLog &^= m.getForkedPeers()
 	}
 	for i := range withLog.All() {

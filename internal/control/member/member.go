@@ -31,6 +31,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/supervision"
 	"github.com/dilmun-keyvault/dilmun/internal/control/vault"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -79,6 +80,8 @@ type Member struct {
 	shareQueryCount uint64
 	// pointer is the signed snapshot that the chunks had when the member lost its replica, or nil.
 	pointer *snapshot.Pointer
+	// pointerRoster names the roster of that snapshot, if it lacks this member's key.
+	pointerRoster *recovery.RosterID
 	// lastSnapshotCopy is that of the last replica while there is none.
 	lastSnapshotCopy *snapshot.Copy
 

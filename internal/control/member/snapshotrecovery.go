@@ -13,6 +13,7 @@ import (
 // because the one of its installation may have revoked credentials, and lack the operators who can give the order.
 func (m *Member) loadPointer() {
 	var err error
+	m.pointerRoster = nil
 	m.pointer, err = snapshot.ReadPointer(m.config.Chunks, snapshot.PointerName)
 	if m.store.RecordError(err); m.pointer == nil || m.store.IsIntact() {
 		return
@@ -20,6 +21,9 @@ func (m *Member) loadPointer() {
 	core, err := migration.LoadSnapshotCore(m.pointer.Summary.GetRoot(), m.config.Chunks.ReadChunk, m.config.OperatorKey)
 	if err != nil || core.GetLoggedTopology() == nil {
 		return // A damaged snapshot is repaired once an order names it.
+	}
+	if !m.keys.HasKey(core.Roster.Keys[m.config.Seat]) {
+		m.pointerRoster = new(getRosterID(core))
 	}
 	merged, err := m.topology.mergeDocument(core.GetLoggedTopology(), core.Authority, false)
 	if m.rejectMessage(m.config.Seat, err); m.topology.storeDocument(merged) {

@@ -79,6 +79,8 @@ type Status struct {
 	RosterWithoutKey *RosterID `cbor:"18,keyasint,omitempty"`
 	// Snapshot names the signed snapshot in the chunks of a member without a log, or is zero.
 	Snapshot topology.StateID `cbor:"130,keyasint,omitzero"`
+	// SnapshotRosterWithoutKey is the roster of that snapshot, if it lacks this member's key.
+	SnapshotRosterWithoutKey *RosterID `cbor:"221,keyasint,omitempty"`
 	// SnapshotTopology is the document whose checkpoint verifies the log of a member without a quorum, if the present one does not.
 	SnapshotTopology string `cbor:"110,keyasint,omitempty" json:"-"`
 

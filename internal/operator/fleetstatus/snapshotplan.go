@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -45,5 +46,11 @@ func (g *GroupStatus) planSnapshotRecovery(state topology.StateID, holders seat.
 		return nil, fmt.Errorf("only nodes %v have the snapshot of index %d; reconnect or readmit one of them", nodes, state.Index)
 	}
 	plan.Order.UsesSnapshot = true
+	// A new machine that has a copy of the snapshot would otherwise count as the one that it replaces.
+	for i := range holders.All() {
+		if id := g.Members[i].SnapshotRosterWithoutKey; id != nil && options.MemberKeys != [seat.Count]roster.Key{} {
+			plan.KeyRecovery = &roster.KeyRecovery{RosterDigest: id.Digest, TimeMS: id.TimeMS, Keys: options.MemberKeys}
+		}
+	}
 	return plan, nil
 }

@@ -118,6 +118,16 @@ func (o *Operator) CombineOrders(giveOrders func() error) error {
 	return o.signOrders(topology.DeriveOrders(o.Topology.Topology, next))
 }
 
+// ReplaceLostGroups makes a version of the replacements that giveOrders gives. They stay unconfirmed, so they can be withdrawn until a key recovery applies them.
+func (o *Operator) ReplaceLostGroups(giveOrders func() error) error {
+	return o.updateTopology(func(next *topology.Topology) error {
+		o.combined = next
+		err := giveOrders()
+		o.combined, o.Confirmation = nil, ordering.Confirmation{}
+		return err
+	})
+}
+
 // updateOrders signs the orders for the changes that change makes to nodes, or to Confirmation.Groups.
 func (o *Operator) updateOrders(kind topology.OrderKind, nodes []int, change func(*topology.Topology) error) error {
 	if o.Topology == nil {

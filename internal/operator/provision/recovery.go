@@ -40,9 +40,11 @@ func (o *Operator) RecoverGroups(orders map[uint16]topology.Recovery, keyRecover
 // a thief of old copies could otherwise pass for the survivors. A pending replacement names its own key.
 func (o *Operator) addKeyRecovery(t *topology.Topology, number uint16, order roster.KeyRecovery) error {
 	group := &t.Groups[number]
+	// No log can apply the replacement of all 7 machines.
+	isGroupLost := seat.Full.Filter(func(i seat.Index) bool { return o.Manifest.Nodes[topology.GetNodeNumber(number, i)].Replaced == nil }) == 0
 	for index := range seat.Full.All() {
 		node, member := topology.GetNodeNumber(number, index), &group.Members[index]
-		switch isConfirmed := o.Manifest.Nodes[node].Replaced == nil; {
+		switch isConfirmed := o.Manifest.Nodes[node].Replaced == nil || isGroupLost && order.Keys[index] == member.Replacement.MemberKey; {
 		case order.Keys[index] == roster.Key{} && !member.Lost && isConfirmed:
 			return fmt.Errorf("the order lacks the member key of node %d; add it, or run `dilmun node declare-lost %[1]d` first", node)
 		case order.Keys[index] != roster.Key{} && !member.Replacement.IsWithdrawn && isConfirmed:
