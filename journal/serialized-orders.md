@@ -35,7 +35,7 @@ As two orders they fail: the holder of the copy takes itself for the machine tha
 
 | check | result |
 | --- | --- |
-| `TestRandomOrdersUndoNothing`: 14 processes, restored directories, a stopped root and moves of the root | 7 seeds with 160 steps; 20 of the steps had partitions, and 20 paused nodes. Seed 6 found the fault below. |
+| `TestRandomOrdersUndoNothing`: 14 processes, restored directories, a stopped root and moves of the root | 8 seeds with 190 steps; 20 of the steps had partitions, and 20 paused nodes. Seed 6 found the fault below. |
 | `TestRandomFaultsCertifyOneCandidatePerVersion` | 30 seeds |
 | `TestOrdersOfTwoDirectoriesUndoNothingInAModel` | 60 seeds of 30 orders |
 | Removing the check of the parent, the certificate, the seat's serial or an accepted candidate | Each fails a test. The last passed all tests until the simulator withheld the signatures and compared the log's candidates. |
@@ -48,6 +48,7 @@ The random test exempts a credential that only the root had when the root moved.
 ## What remains
 
 - The source for orders grew by about 1,600 lines, against a target of 2,000 fewer. Certification and the orders' merge rules outweigh the deleted resolutions. The manifest's bookkeeping of former machines (`follow.go`, `former.go`, `reversal.go`) and the parsers of earlier releases stay.
+- `scripts/benchmark/orders.sh` has run only on 21 nodes. Its defaults measure a lost region and a power cut on 280, and `orders.sh 1001 0` the time of an order on 1,001.
 - No order marks a shard as lost, so a group that lacks one stays `repairing`.
 - A withdrawal loses against a replacement that 4 members have signed. Its command then fails, and a second `--withdraw` reverses the replacement.
 - After a recovery or a move of the root, a revocation waits for a group that has never started, because the record of its start may be lost.

@@ -833,7 +833,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | eef110e | [The backlog rule](backlog-rule.md). `TestMemberRefusesNoSmallerBurstThatArrivesSlowly`, `TestMembersRefuseNoDistributedBurst` and `TestSteadyLoadOutlastsAShortSlowdown` must pass. The table tests of the deleted rules (`TestOnlyRequestsAfterALightLoadAreABurst`, `TestWaitingRequestIsRefusedOnceAnAttemptWouldMissItsDeadline`, `TestClientUsesHalfOfEachGrantAfterAnOutage`, `TestQueueStartsColdKeysAndThenTheNewest`, `TestQueueHoldsABurstAndShedsLastingOverload`, `TestFullQueueRefusesTheHotKey`, `TestDemandGrowsWhileABacklogDoesNotDrain`) are replaced by `queue_test.go` and `policy/deadline_test.go`, which keep the pause. The simulator's API server and `TestConnectionWithABacklogIsRefusedUntilItIsDrained` follow the read delay, now 825 ms. | No load scenario, limit or seed changed. |
 | "Change a test: cover the namespace of a request" | The list in `TestEachFieldChangedAfterSigningIsRefused` gains the new field, as the test demands. | As strict. |
 | 5defd74, f1b51a8 | `TestDistantMembersSignABurstAtTheStartOfAPartition` must pass, and a new expected failure has twice its round trip. The topology of `signingtest` lists the credential `flood`, which signers now look up. | Stricter; the same loads. |
-| "Replace the tests of resolutions, ties and saved orders" | [Serialized orders](serialized-orders.md). No two versions conflict, so the tests of resolving them go with the code: `TestBackupFollowsAReplacementThatAResolutionHides`, `TestOrderBesideARivalNeedsNoFormerOperators`, `TestOrderUnitesMembersWithAHandoverAndWithItsRival`, `TestPushResolvesATieOfTwoHandovers`, `TestPushResolvesATieWithSeveralUnconfirmedOrders`, `TestReconcileKeepsAnOrderConfirmedWithoutAnAddedGroup`, `TestReconcileKeepsTheHomeGroupsBesideAnUnpushedGroup`, `TestResolutionDiscardsNoGroupThatAnEarlierReleaseAdded`, `TestResolutionDiscardsOnlyAnUnsentReadmission`, `TestResolutionKeepsAConfirmedReplacementBesideTwoUnsentOnes`, `TestResolutionKeepsADiscardedAuthorityButNoRetiredOne`, `TestResolutionKeepsARecoveryOrderThatMembersMayHaveUsed`, `TestResolutionKeepsAnUnconfirmedRevocationOfAnApprovedOrder`, `TestResolutionKeepsTheConfirmedOfTwoAddedGroups`, `TestResolutionKeepsTheConfirmedOrderOfAnEvenlySplitGroup`, `TestResolutionKeepsTheKeyRecoveriesOfBothSides`, `TestResolutionKeepsTheReadmissionOfALostNode`, `TestResolutionLeavesTheFourthShareInService`, `TestResolutionPrefersTheOrderWithAReplacement`, `TestResolutionRepeatsAReplacementWhoseSerialTheRivalUsed`, `TestResolutionReportsAKeptReadmission`, `TestResolutionRestoresNoLostCheckpoint`, `TestResolutionRevokesOnlyTheCredentialsThatTheRivalRevoked`, `TestResolutionThatTakesOverAGroupIsPushed`, `TestRivalDocumentRestoresNoRetiredAuthority`. | Their properties (no confirmed order is undone, no revoked credential or replaced machine returns) are checked by `provision/model_test.go`, `scenario/certification_test.go` and `cmd/dilmun/twodirectories_test.go`. |
+| 4d2dad32 | [Serialized orders](serialized-orders.md). No two versions conflict, so the tests of resolving them go with the code: `TestBackupFollowsAReplacementThatAResolutionHides`, `TestOrderBesideARivalNeedsNoFormerOperators`, `TestOrderUnitesMembersWithAHandoverAndWithItsRival`, `TestPushResolvesATieOfTwoHandovers`, `TestPushResolvesATieWithSeveralUnconfirmedOrders`, `TestReconcileKeepsAnOrderConfirmedWithoutAnAddedGroup`, `TestReconcileKeepsTheHomeGroupsBesideAnUnpushedGroup`, `TestResolutionDiscardsNoGroupThatAnEarlierReleaseAdded`, `TestResolutionDiscardsOnlyAnUnsentReadmission`, `TestResolutionKeepsAConfirmedReplacementBesideTwoUnsentOnes`, `TestResolutionKeepsADiscardedAuthorityButNoRetiredOne`, `TestResolutionKeepsARecoveryOrderThatMembersMayHaveUsed`, `TestResolutionKeepsAnUnconfirmedRevocationOfAnApprovedOrder`, `TestResolutionKeepsTheConfirmedOfTwoAddedGroups`, `TestResolutionKeepsTheConfirmedOrderOfAnEvenlySplitGroup`, `TestResolutionKeepsTheKeyRecoveriesOfBothSides`, `TestResolutionKeepsTheReadmissionOfALostNode`, `TestResolutionLeavesTheFourthShareInService`, `TestResolutionPrefersTheOrderWithAReplacement`, `TestResolutionRepeatsAReplacementWhoseSerialTheRivalUsed`, `TestResolutionReportsAKeptReadmission`, `TestResolutionRestoresNoLostCheckpoint`, `TestResolutionRevokesOnlyTheCredentialsThatTheRivalRevoked`, `TestResolutionThatTakesOverAGroupIsPushed`, `TestRivalDocumentRestoresNoRetiredAuthority`. | Their properties (no confirmed order is undone, no revoked credential or replaced machine returns) are checked by `provision/model_test.go`, `scenario/certification_test.go` and `cmd/dilmun/twodirectories_test.go`. |
 | The same | The directory saves no uncertified version, and the log decides a replacement. Deleted: `TestDiscardedAddressLeavesTheCertificateOfThePresentHost`, `TestDiscardedGroupServesNoCreation`, `TestFormerRevocationIsSignedAgainOnlyIfAGroupHoldsIt`, `TestIgnoredReplacementStaysUnconfirmedAndAllowsAnother`, `TestOrderSkipsAnUnstartedGroupAfterARecoveryOrder`, `TestOrdersFailWhileADiscardedReplacementKeepsItsSeat`, `TestRestoredDirectoryTrustsTheCAOfAConflictingRetirement`, `TestRevocationByOneOperatorIsNoConflictWithAWaitingOrder`, `TestRevocationSendsNoSavedOrderAgainstARunningNode`, `TestSavedRetirementCutsOffNoMajority`, `TestUnverifiedReplacementStaysUnconfirmed`. | Replaced by `provision/follow_test.go`, `topology/order_test.go`, `groupstate/topology_test.go` and `cmd/dilmun/root_test.go`. |
 | The same | `TestTransferAppliesOnlyInAnEntryOfTheCurrentFormat`, `TestTransferNeedsThePresentConsentOfItsOperators` become the tests of `consent_test.go` and `groupstate/topology_test.go`. Renamed and ported: `TestBackupWithUnsentReplacementsCertifiesNoReplacedMachine`, `TestLaterOrderSkipsAnUnstartedGroupAfterAnUndoneOrderForItsMember`, `TestOldGroupsKnowAnAddedGroupBeforeItHasAKey`, `TestRestoredDirectoryWithASavedOrderReachesNodesOfANewCA`, `TestRevocationOfADiscardedCredentialHidesNoResolutionFromTheLog`. The simulator's `UpdateTopology` derives signed orders from the changed document, and `HasTopology` compares orders too. `TestRemedyOfOneMemberSelectsNoOldRoster` tests `fetchOrderRosters` alone. `TestMemberWithoutFilesStopsSigningAtALaterTopology` moves the root or readmits a node, because no other version exists without a quorum. `TestOperatorCannotVoidHerRemovalByRevoking` expects that the revocation is ignored, not refused. In `TestPartialRevocationOfAReplacedOperatorBlocksNoOther`, `fleet push` names the dropped revocation in a warning, and no longer fails. `TestFirstKeyOfAnAddedGroupNeedsNoOtherGroup` must pass. | Only the root must know an added group before its first key; otherwise as strict. A second model checked it. |
 | | `./test` runs in a private network namespace. Before, the isolating tests put their packet filter rules, for their own ports, on the host. | No test changes. |
@@ -846,3 +846,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | daee63f7 | The simulator's checker compares the outcomes of a creation by value. The table of names returns copies, so equal outcomes had different addresses. | As strict, by a second model's review. |
 | d655d3dc, cbe8c44c, a518f168, 3ba888ba, 03cca895, "Use a label in the Python example" | Tests follow changed interfaces: `Creator`, a helper's attempts by shard, package `format1`, `EndorseSteps`, `Fetch`, and the example's label. | The assertions are the same. |
 | "Change a test: a slow log admits 3 more creations" | `TestBacklogLimitsCreations` expects 19 in place of 16, because a creation now counts as [delayed after 3 s](sign-up-cost.md). It has a new case for an election. | **Looser by design.** It follows the product's limit exactly, by a second model's review. |
+| "Change tests: move the root and partition nodes among random orders", and the two that follow it | The random orders gain moves of the root, replacements of two seats and the remedy for an overtaken `declare-lost`. After a move, a credential whose command warned that only the root has it is not checked. Each test fleet reserves its addresses. | Stricter, apart from that exemption, which no earlier order needed. |
