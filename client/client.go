@@ -26,6 +26,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/direct/dialer"
@@ -118,7 +119,10 @@ func New(ctx context.Context, profile *Profile, options Options) (*Client, error
 		return nil, fmt.Errorf("credential_key_file in the profile: %w", err)
 	}
 	c.roots, roots.OnUnknownAuthority = roots, c.fetchAuthorities
-	c.router = routing.NewRouter(routing.Config{Roots: roots, Dialer: options.Dialer, Protocol: options.Protocol, GetTopology: c.topology.Load, AdoptTopology: c.adoptTopology})
+	c.router = routing.NewRouter(routing.Config{
+		Roots: roots, Dialer: options.Dialer, Protocol: options.Protocol, GetTopology: c.topology.Load, AdoptTopology: c.adoptTopology,
+		GetDegradedSeats: func(group uint16) seat.Set { return c.direct.GetDegradedSeats(group) },
+	})
 	c.direct = dialer.NewPool(dialer.Config{
 		GetBudget: c.router.GetBudget, Roots: roots, Dialer: options.Dialer, CredentialID: c.credentialID, CredentialKey: c.credentialKey, GetTopology: c.topology.Load,
 		OnTopologyVersion: func(node int, version uint64) { c.router.ObserveVersion(c.router.GetNode(node), version) },

@@ -162,7 +162,10 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 		IsAuthorized: n.ring.IsPeerAuthorized, Receive: n.dispatchMessage, Logger: logger,
 	})
 	n.signing = n.newSigningService()
-	n.direct = directserver.New(directserver.Config{Node: config.Node, GetTopology: n.topology.Load, Signer: n.signing.Signer, Registerer: n.registry})
+	n.direct = directserver.New(directserver.Config{
+		Node: config.Node, GetTopology: n.topology.Load, Signer: n.signing.Signer, Registerer: n.registry,
+		GetResponsivePeers: func() seat.Set { return n.transport.GetResponsivePeers(transport.Signing) },
+	})
 	n.registerMetrics()
 	return n, nil
 }

@@ -31,6 +31,8 @@ readonly round_trips_ms='[[1,14,66],[14,1,54],[66,54,1]]' region_nodes=("0 1 2" 
 readonly healthy_limits="20 40" away_limits="50 100" failure_limits="300 500"
 # The load before the first window, in which the clients' TCP windows and the signers' stocks grow.
 readonly warmup_s=5
+# A failure or a return follows the start of its window, so that the window has the requests that are in flight then.
+readonly fault_delay_s=0.3
 readonly wallet_flags=(--key-file "$keys" --owner passkey --labels --mix "ed25519=1,bip340=1,ecdsa-secp256k1=2")
 
 mapfile -t cores < <(awk '/^Cpus_allowed_list/ { print $2 }' /proc/self/status | tr , '\n' | while IFS=- read -r first last; do seq "$first" "${last:-$first}"; done)
@@ -100,7 +102,7 @@ add_window() {
 # start_load takes the duration and the rate. Further arguments go to dilmun bench.
 start_load() {
   local region flags
-  start_at=$((EPOCHSECONDS + ${idle_s:-5} + CLIENT_COUNT * 120 / 1000 / ${#cores[@]} / 2 + WALLET_COUNT / 100000)) generator_pids=()
+  start_at=$((EPOCHSECONDS + ${idle_s:-10} + CLIENT_COUNT * 120 / 1000 / ${#cores[@]} / 2 + WALLET_COUNT / 100000)) generator_pids=()
   for region in 0 1 2; do
     flags=(--interface "$INTERFACE" --clients $(((CLIENT_COUNT + 2 - region) / 3)))
     if [[ $INTERFACE == agent ]]; then
@@ -165,9 +167,9 @@ measure_stutter() {
   for ((index = 0, second = warmup_s + WINDOW_S + 4; index < cut_count; index++, second += 12)); do
     add_window "region $1 is cut off for 5 s" "$second" 5 "$failure_limits"
     add_window "region $1 returns" $((second + 5)) 7 "$away_limits"
-    sleep_until "$second"
+    sleep_until "$second + $fault_delay_s"
     cut_off_nodes "${nodes[@]}"
-    sleep_until $((second + 5))
+    sleep_until "$second + 5 + $fault_delay_s"
     cut_off_nodes
   done
 }
@@ -182,11 +184,11 @@ measure_outage() {
   add_window "region $1 is away" $((failure_s + 5)) "$WINDOW_S" "$away_limits"
   add_window "region $1 is away, no reserve" $((return_s - WINDOW_S)) "$WINDOW_S" "$away_limits"
   add_window "region $1 returns cold" "$return_s" "$WINDOW_S" "$away_limits"
-  sleep_until "$failure_s"
+  sleep_until "$failure_s + $fault_delay_s"
   cut_off_nodes "${nodes[@]}"
   sleep_until $((return_s - 1))
   crash_nodes "${nodes[@]}"
-  sleep_until "$return_s"
+  sleep_until "$return_s + $fault_delay_s"
   cut_off_nodes
   start_nodes "${nodes[@]}"
 }

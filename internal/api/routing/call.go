@@ -220,10 +220,25 @@ func (e *execution[Response]) mayBeAdmitted() bool {
 	return e.running != 0 || e.responseCount > 0 || e.hasUnknownOutcome
 }
 
+// selectNode returns the queued member that is most likely to answer.
+func (e *execution[Response]) selectNode(now time.Time) *Node {
+	var degraded seat.Set
+	if getDegraded := e.router.config.GetDegradedSeats; getDegraded != nil {
+		degraded = getDegraded(e.Group)
+	}
+	getDelay := func(node *Node) time.Duration {
+		if degraded.Has(node.GetSeat()) {
+			return max(node.getSilence(now), failoverDelay)
+		}
+		return node.getSilence(now)
+	}
+	return slices.MinFunc(e.queue, func(a, b *Node) int { return cmp.Compare(getDelay(a), getDelay(b)) })
+}
+
 func (e *execution[Response]) startAttempts() {
 	for len(e.queue) > 0 && e.needsAttempt() {
 		now := time.Now()
-		node := slices.MinFunc(e.queue, func(a, b *Node) int { return cmp.Compare(a.getSilence(now), b.getSilence(now)) })
+		node := e.selectNode(now)
 		index := node.GetSeat()
 		e.queue = slices.DeleteFunc(e.queue, func(other *Node) bool { return other == node })
 		ctx := e.ctx

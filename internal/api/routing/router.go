@@ -39,6 +39,8 @@ type Config struct {
 	Protocol Protocol
 	// GetTopology returns the newest topology without blocking. Only PollTopology allows it to be nil.
 	GetTopology func() *topology.Signed
+	// GetDegradedSeats, unless it is nil, returns the members that a call asks last. It must not block.
+	GetDegradedSeats func(group uint16) seat.Set
 	// AdoptTopology must verify the document, which a node claims to be newer. Without it, the Router fetches none.
 	AdoptTopology func(ctx context.Context, document []byte) error
 }

@@ -62,8 +62,8 @@ type Status struct {
 	Refusal string `cbor:"3,keyasint,omitempty"`
 	// SigningVersion is the node's wire.Version. A client of another version signs through a member.
 	SigningVersion int `cbor:"4,keyasint"`
-	// LacksShares means that the node would decline many requests, as while it starts or is repaired.
-	LacksShares bool `cbor:"310,keyasint,omitempty"`
+	// IsDegraded means that the node would decline or delay many requests, as while it starts, reconnects or is repaired.
+	IsDegraded bool `cbor:"310,keyasint,omitempty"`
 }
 
 // IsControlFrame reports whether frame is not a signing message.

@@ -9,7 +9,7 @@ import (
 )
 
 // sampleInterval is the age of a member's last round trip at which a request probes it.
-const sampleInterval = time.Second
+const sampleInterval = retry.MaxHedgeDelay
 
 // maxProbeInterval bounds the time for which a member that has lost its probes stays silent after its return.
 const maxProbeInterval = 2 * retry.MinFailoverTimeout

@@ -154,7 +154,7 @@ func (l *link) proveCredential(stream *transport.Stream) (status direct.Status, 
 
 func (l *link) handleStatus(status *direct.Status, requestRenewal func()) {
 	l.pool.config.OnTopologyVersion(l.node, status.TopologyVersion)
-	if l.setDegraded(status.LacksShares); status.MustRenew {
+	if l.setDegraded(status.IsDegraded); status.MustRenew {
 		requestRenewal()
 	}
 }

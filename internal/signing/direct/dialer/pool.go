@@ -178,6 +178,14 @@ func (p *Pool) GetConnectedSeats(group uint16) seat.Set {
 	return seat.Full.Filter(func(index seat.Index) bool { return links[index].stream.Load() != nil })
 }
 
+// GetDegradedSeats returns the members of a group that ignore pings, have lost their connection or report that they are degraded.
+func (p *Pool) GetDegradedSeats(group uint16) seat.Set {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	g := p.groups[group]
+	return seat.Full.Filter(func(index seat.Index) bool { return g != nil && g.links[index].isDegraded.Load() })
+}
+
 // GetUnresponsiveSeats returns the members of a group that are down, or connected and silent.
 func (p *Pool) GetUnresponsiveSeats(group uint16) seat.Set {
 	return p.GetDownSeats(group) | p.getGroup(group).coordinator.GetSilentSeats()&p.GetConnectedSeats(group)

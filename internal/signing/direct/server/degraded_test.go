@@ -2,6 +2,7 @@ package server
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -35,4 +36,18 @@ func TestClientPrefersTheMembersThatHaveTheirShares(t *testing.T) {
 		}
 		return true
 	}, testTimeout, pollInterval)
+}
+
+func TestNodeIsDegradedUntilItHasReachedItsPeersForTheRecoveryTime(t *testing.T) {
+	config, peers := startGroup(t).servers[0].config, seat.NewSet(1, 2)
+	config.GetResponsivePeers = func() seat.Set { return peers }
+	synctest.Test(t, func(t *testing.T) {
+		server := New(config)
+		require.True(t, server.checkDegradation())
+		peers = peers.With(3)
+		time.Sleep(recoveryTime - time.Millisecond)
+		require.True(t, server.checkDegradation())
+		time.Sleep(time.Millisecond)
+		require.False(t, server.checkDegradation())
+	})
 }

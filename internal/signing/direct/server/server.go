@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/direct"
@@ -32,6 +34,8 @@ const (
 	// With many connections it is shorter, so that two rotations fit in the timeout of a refresh request.
 	renewalGap     = 25 * time.Millisecond
 	maxRenewalTime = 10 * time.Second
+	// recoveryTime lets a node that returns finish its clients' handshakes, reach its other peers and make VOLEs, before it is preferred.
+	recoveryTime = 2 * time.Second
 	// checkInterval is the silence after which a connection is closed.
 	checkInterval = direct.MaxSilence
 )
@@ -43,13 +47,16 @@ type Config struct {
 	// GetTopology returns the newest topology without blocking.
 	GetTopology func() *topology.Signed
 	Signer      *signer.Signer
-	// Registerer may be nil.
-	Registerer prometheus.Registerer
+	// GetResponsivePeers and Registerer may be nil.
+	GetResponsivePeers func() seat.Set
+	Registerer         prometheus.Registerer
 }
 
 // Server is the signer's end of all direct connections. It is safe for concurrent use.
 type Server struct {
 	config Config
+	// degradedTime is nil, or when a status last found a cause of Status.IsDegraded.
+	degradedTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// connections holds whether each open connection must be renewed.
@@ -155,9 +162,18 @@ func (s *Server) requestRenewal(c *serverConnection) {
 	}
 }
 
+// checkDegradation returns Status.IsDegraded.
+func (s *Server) checkDegradation() bool {
+	if getPeers := s.config.GetResponsivePeers; s.config.Signer.Ring.LacksShares() || getPeers != nil && getPeers().GetSize() < seat.Threshold-1 {
+		s.degradedTime.Store(new(time.Now()))
+	}
+	degradedTime := s.degradedTime.Load()
+	return degradedTime != nil && time.Since(*degradedTime) < recoveryTime
+}
+
 func (s *Server) sendStatus(stream *transport.Stream, reply direct.Status) {
 	reply.TopologyVersion, reply.SigningVersion = s.config.GetTopology().Version, wire.Version
-	reply.LacksShares = s.config.Signer.Ring.LacksShares()
+	reply.IsDegraded = s.checkDegradation()
 	stream.Send(direct.EncodeControlFrame(&reply))
 }
 
