@@ -17,6 +17,8 @@ const (
 	maxSwitchDelay = 5 * time.Second
 	// delayHalfLife is the time in which a peer's peak delay halves.
 	delayHalfLife = 5 * time.Second
+	// A well-connected peer is within delayTolerance of the third nearest. That is less than one retransmission.
+	delayTolerance = 125 * time.Millisecond
 	// The switches wait for one peer alone for at most maxSoleWait, and for 1/soleWaitDivisor of the time, so a corrupt one delays few.
 	maxSoleWait     = 2500 * time.Millisecond
 	soleWaitDivisor = 10
@@ -35,8 +37,8 @@ func (t *peerTable) recordRoundTrip(index seat.Index, roundTrip time.Duration) {
 	}
 }
 
-// selectSwitchIndex returns the index that the 3 peers with the lowest delay have certified. If one of them
-// alone keeps 4 or more others waiting, it charges waitTime to that peer, and ignores it beyond its budget.
+// selectSwitchIndex returns the index through which the held records may take effect: what the 3 peers with the lowest delay
+// have certified, or what any well-connected peer has applied. The latter keeps one late peer from splitting those who wait for it from the others.
 func (m *Member) selectSwitchIndex(waitTime time.Duration) uint64 {
 	live := m.getLiveSeats() & m.peers.seats
 	// The present state would exclude a peer that waits for a certificate, because that soon reports catching_up.
@@ -45,10 +47,22 @@ func (m *Member) selectSwitchIndex(waitTime time.Duration) uint64 {
 	if len(nearest) < seat.Threshold-1 || !m.config.Ring.IsServing() || m.fetcher.IsFetchingBacklog(m.getUptime()) {
 		return math.MaxUint64
 	}
+	index, maxDelay := m.selectCertifiedIndex(nearest[:seat.Threshold-1], live, waitTime), m.peers.getDelay(nearest[seat.Threshold-2])+delayTolerance
+	for _, peer := range nearest {
+		if m.peers.getDelay(peer) <= maxDelay {
+			index = max(index, m.peers.rows[peer].SettledIndex)
+		}
+	}
+	return index
+}
+
+// selectCertifiedIndex returns the index that all awaited peers have certified. If one of them alone
+// keeps 4 or more others waiting, it charges waitTime to that peer, and ignores it beyond its budget.
+func (m *Member) selectCertifiedIndex(awaited []seat.Index, live seat.Set, waitTime time.Duration) uint64 {
 	compareIndexes := func(a, b seat.Index) int {
 		return cmp.Compare(m.peers.rows[a].Certified.Index, m.peers.rows[b].Certified.Index)
 	}
-	last := slices.MinFunc(nearest[:seat.Threshold-1], compareIndexes)
+	last := slices.MinFunc(awaited, compareIndexes)
 	p, now := &m.peers.rows[last], m.getUptime()
 	othersIndex := m.peers.rows[slices.MinFunc(slices.Collect(live.Without(last).All()), compareIndexes)].Certified.Index
 	if live.GetSize() > seat.Threshold && othersIndex > p.Certified.Index {
