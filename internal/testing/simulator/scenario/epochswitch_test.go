@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -34,27 +35,32 @@ func (c *cluster) getSigningEpoch(node *simulator.Node) uint64 {
 	return share.Epoch
 }
 
-func TestFourMembersSwitchEpochsTogetherBesideThreeLossyOnes(t *testing.T) {
+// requireJointSwitches requires that members differ in their epochs only briefly, for duration and for at least 3 refreshes.
+func (c *cluster) requireJointSwitches(members seat.Set, duration time.Duration) {
 	const step, maxSkew = 10 * time.Millisecond, 300 * time.Millisecond
+	firstEpoch, skew := c.getEpoch(), time.Duration(0)
+	for elapsed := time.Duration(0); elapsed < duration || c.getEpoch() < firstEpoch+3; elapsed += step {
+		require.Less(c.t, elapsed, 5*time.Minute, "the refresh has stopped")
+		c.AdvanceTime(step)
+		epochs := map[uint64]bool{}
+		for index := range members.All() {
+			epochs[c.getSigningEpoch(c.Nodes[index])] = true
+		}
+		if skew += step; len(epochs) == 1 {
+			skew = 0
+		}
+		require.LessOrEqual(c.t, skew, maxSkew, "the epochs %v of seats %07b at %v", epochs, members, c.GetTime())
+	}
+}
+
+func TestFourMembersSwitchEpochsTogetherBesideThreeLossyOnes(t *testing.T) {
 	for _, lossRate := range []float64{0.3, 0.44} {
 		t.Run(fmt.Sprint(lossRate), func(t *testing.T) {
 			c := startCluster(t, pacedSettings)
 			lossy := getSeats(c.listFollowers()[:3]...)
 			c.loseSegments(lossy, lossRate)
 			c.AdvanceTime(3 * time.Second)
-			firstEpoch, skew := c.getEpoch(), time.Duration(0)
-			for range time.Minute / step {
-				c.AdvanceTime(step)
-				epochs := map[uint64]bool{}
-				for index := range (seat.Full &^ lossy).All() {
-					epochs[c.getSigningEpoch(c.Nodes[index])] = true
-				}
-				if skew += step; len(epochs) == 1 {
-					skew = 0
-				}
-				require.LessOrEqual(t, skew, maxSkew, "the epochs %v at %v, with the lossy seats %07b", epochs, c.GetTime(), lossy)
-			}
-			require.Greater(t, c.getEpoch(), firstEpoch+2)
+			c.requireJointSwitches(seat.Full&^lossy, time.Minute)
 			c.requireRecovery()
 		})
 	}
@@ -86,4 +92,25 @@ func TestNearMemberThatClaimsAnOldIndexDelaysFewSwitches(t *testing.T) {
 	}
 	require.Greater(t, c.getEpoch(), uint64(8))
 	require.Less(t, heldTime, duration/5)
+}
+
+// Seats 0 to 2 are nearest to a member that claims an old index, and the other 3 switch without it.
+func TestLateMemberSplitsNoEpochAmongTheOthers(t *testing.T) {
+	const late = seat.Threshold - 1
+	c := startCluster(t, pacedSettings)
+	var claimed *member.Heartbeat
+	c.interceptMessages(func(packet *simulator.Packet, message *member.Message) bool {
+		if from, to := packet.From.Seat, packet.To.Seat; min(from, to) == late && max(from, to) > late {
+			packet.Delay = 30 * time.Millisecond
+		} else if max(from, to) > late {
+			packet.Delay = 10 * time.Millisecond
+		}
+		if heartbeat := message.Heartbeat; packet.From.Seat == late && heartbeat != nil {
+			claimed = cmp.Or(claimed, heartbeat)
+			heartbeat.Certified, heartbeat.SettledIndex = claimed.Certified, claimed.SettledIndex
+			packet.SetMessage(message)
+		}
+		return true
+	})
+	c.requireJointSwitches(seat.Full.Without(late), 20*time.Second)
 }
