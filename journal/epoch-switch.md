@@ -28,12 +28,12 @@ The longest time in which the 4 clean members differed, in 12 seeds of 90 s with
 
 | loss | before | after | epochs before | after |
 | --- | --- | --- | --- | --- |
-| 30% | | 10 ms | | 10 to 16 |
-| 44% | 1.7 to 3.5 s | at most 10 ms | 1 to 13 | 1 to 12 |
-| 60% | 2.0 to 4.0 s | at most 0.2 s, and once 1.8 s | 4 to 12 | 6 to 12 |
+| 30% | | at most 10 ms | | 9 to 16 |
+| 44% | 1.7 to 3.5 s | at most 10 ms | 1 to 13 | 1 to 11 |
+| 60% | 2.0 to 4.0 s | at most 10 ms | 4 to 12 | 3 to 10 |
 
 On real processes, the finder's script refused none of 2,700 requests, with a p99 of 26 ms.
 
 **Cost.** One message delay per refresh, which acknowledgements behind the record share.
 
-**Open.** Beside lossy members a refresh can take far longer than such a short interval, as the epochs show, before and after. The plan needs a fifth live member, however lossy.
+**Open.** Beside lossy members a refresh can take far longer than such a short interval, as the epochs show, before and after. The plan needs a fifth live member, however lossy, member keys rotate every 0.4 s at that interval, and an overdue shard causes elections.

@@ -847,3 +847,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | d655d3dc, cbe8c44c, a518f168, 3ba888ba, 03cca895, "Use a label in the Python example" | Tests follow changed interfaces: `Creator`, a helper's attempts by shard, package `format1`, `EndorseSteps`, `Fetch`, and the example's label. | The assertions are the same. |
 | "Change a test: a slow log admits 3 more creations" | `TestBacklogLimitsCreations` expects 19 in place of 16, because a creation now counts as [delayed after 3 s](sign-up-cost.md). It has a new case for an election. | **Looser by design.** It follows the product's limit exactly, by a second model's review. |
 | "Change tests: move the root and partition nodes among random orders", and the two that follow it | The random orders gain moves of the root, replacements of two seats and the remedy for an overtaken `declare-lost`. After a move, a credential whose command warned that only the root has it is not checked. Each test fleet reserves its addresses. | Stricter, apart from that exemption, which no earlier order needed. |
+| "Change a test: observe 3 joint switches, however long the refreshes take" | `TestFourMembersSwitchEpochsTogetherBesideThreeLossyOnes` required 3 refreshes within 60 s. It now runs for 60 s and until the third, for at most 5 minutes. | The bound on the skew and the seed stay, and it sees at least as many switches. **Weaker** on the pace of refresh, which [stalled as much before](epoch-switch.md#results) and is a known issue. |
