@@ -60,9 +60,9 @@ kill_nodes() {
 
 start_node() { GOMAXPROCS=2 "$DILMUN" cluster start-node --dir "$cluster" "$1" >/dev/null; }
 
-# wait_until runs a command until it succeeds, and fails after 20 minutes.
+# wait_until runs a command until it succeeds, and fails after timeout_s.
 wait_until() {
-  local deadline=$((SECONDS + 1200))
+  local deadline=$((SECONDS + ${timeout_s:-1200}))
   until "$@" &>/dev/null; do
     ((SECONDS < deadline))
     sleep 0.1
@@ -155,11 +155,20 @@ measure_rebuild() {
   stop_load
 }
 
+# The interval asks for 50 shards per second, and the group does as many as it can.
+refresh_all_shards() {
+  local shard_count epoch_count
+  shard_count=$(get_metric 0 dilmun_shards) epoch_count=$(get_metric 0 dilmun_applied_epochs_total)
+  "$DILMUN" fleet configure --refresh-interval "$((shard_count / 40 + 20))s" >/dev/null
+  timeout_s=$((shard_count * EPOCH_COUNT)) wait_until has_metric_above 0 dilmun_applied_epochs_total $((epoch_count + shard_count * EPOCH_COUNT))
+  "$DILMUN" fleet configure --refresh-interval 4h >/dev/null
+}
+
 measure_catch-up() {
   local index start_ms
   kill_nodes 5 6
   index=$(get_metric 0 dilmun_certified_index)
-  for _ in $(seq "$EPOCH_COUNT"); do "$DILMUN" bench --key-file "$sample_keys" --rate 0 --duration 1ms --refresh-shards 4096 >/dev/null; done
+  refresh_all_shards
   report_figure "log retained for $EPOCH_COUNT epochs, MiB" $(($(get_metric 0 dilmun_retained_log_bytes) >> 20))
   start_load
   kill_nodes 0
@@ -176,7 +185,7 @@ measure_catch-up() {
   wait_until has_metric_above 5 dilmun_certified_index $(($(get_metric 6 dilmun_certified_index) - 1))
   wait_until has_no_pending_updates 5
   report_figure "catch-up from one peer, s" "$(get_seconds_since "$start_ms")" 600
-  start_all_nodes
+  start_nodes {0..4}
 }
 
 has_no_pending_updates() { curl -fs "$(get_admin_url "$1")/metrics" | grep "^dilmun_member_pending_updates{.*member=\"$1\".* 0$"; }
@@ -185,8 +194,8 @@ measure_check() {
   "$DILMUN" bench --json --key-file "$keys" --rate 0 --duration 1ms --check-keys | jq -c .key_check
 }
 
-start_all_nodes() {
-  for node in {0..6}; do is_ready "$node" &>/dev/null || start_node "$node" & done
+start_nodes() {
+  for node in "$@"; do start_node "$node" & done
   wait
   for node in {0..6}; do wait_until is_ready "$node"; done
 }
@@ -197,7 +206,7 @@ if [[ ! -f $keys ]] || (($(wc -l <"$keys") < WALLET_COUNT)); then
   record_resident_size
   stop_nodes {0..6}
 fi
-start_all_nodes
+start_nodes {0..6}
 awk -v step=$((WALLET_COUNT / 100000 + 1)) 'NR % step == 0' "$keys" >"$sample_keys"
 report_figure "wallets; disk of one node, MiB" "$(get_metric 0 dilmun_keys); $(get_disk_mib 0)"
 for phase in "$@"; do "measure_$phase"; done
