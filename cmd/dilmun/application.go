@@ -132,7 +132,7 @@ var remedies = map[client.Code]string{
 	client.CodePermissionDenied: "`dilmun credential list` shows the roles and namespaces. A key with an owner needs --owner-key.",
 	client.CodeKeyNotFound:      "Check that the profile is of the cluster that created the key; `dilmun key list` shows its keys.",
 	client.CodeKeyDisabled:      "`dilmun key enable` enables it, after `dilmun key cancel-deletion` if a deletion is pending.",
-	client.CodeNoCapacity:       "Generating spare keys needs all 7 members of a group; `dilmun status` shows which are missing.",
+	client.CodeNoCapacity:       "Generating spare keys needs all 7 members of a group that is not full; `dilmun status` shows which are missing.",
 	client.CodeNoQuorum:         "`dilmun status` shows which nodes are missing.",
 	client.CodeUnavailable:      "`dilmun status` shows which nodes are missing.",
 	client.CodeOverloaded:       "Retry later, or at a lower rate.",

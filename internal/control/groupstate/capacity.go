@@ -101,6 +101,14 @@ func (s *State) IsFull() bool {
 	return len(s.Shards) >= MaxShardCount || s.capacity.size >= maxStateSize
 }
 
+// explainShortage ends the message of a rejection for too few free slots. No snapshot has that message.
+func (s *State) explainShortage() string {
+	if s.IsFull() {
+		return "the group is full, so use another group or add one"
+	}
+	return "generating more needs all 7 members"
+}
+
 // GetNameLimitRatio returns the size of the names as a part of the size from which the group accepts no new one.
 func (s *State) GetNameLimitRatio() float64 {
 	return float64(s.Placements.getSize()) / maxNameTableSize

@@ -131,7 +131,7 @@ func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outc
 	keyCurve := request.Scheme.GetCurve()
 	if free := s.CountFreeSlots(keyCurve); free < remaining {
 		return nil, apierror.New(apierror.NoCapacity,
-			"group %d has %d spare %s keys and %d were requested; generating more needs all 7 members", s.Scope.Group, free, keyCurve, remaining)
+			"group %d has %d spare %s keys and %d were requested; %s", s.Scope.Group, free, keyCurve, remaining, s.explainShortage())
 	}
 	return func() {
 		for number := range s.listOpenShards() {

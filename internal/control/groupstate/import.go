@@ -71,7 +71,7 @@ func (s *State) prepareReservation(request *auth.Request, outcome *Outcome) (fun
 	number, freeCount := s.FindImportShard(request)
 	if freeCount == 0 {
 		return nil, apierror.New(apierror.NoCapacity,
-			"group %d has no free %s slot for imports from shard %d on; generating more needs all 7 members", s.Scope.Group, request.Scheme.GetCurve(), request.MinShard)
+			"group %d has no free %s slot for imports from shard %d on; %s", s.Scope.Group, request.Scheme.GetCurve(), request.MinShard, s.explainShortage())
 	}
 	outcome.ForgetAtMS = request.ExpiresAtMS + retentionMS
 	return func() {

@@ -208,7 +208,7 @@ func (s *State) prepareStep(request *auth.Request) (func(), error) {
 	case source != nil:
 		placement, err = *source, CheckUndeleted(request, s.ListKeys(&source.Outcome)[0])
 	case request.StepOptions.IsNextGroupFull && request.Group != 0 && !request.AllowRedirect && route.NextGroup != route.Group:
-		return nil, apierror.New(apierror.NoCapacity, "group %d has too few spare %s keys; generating more needs all 7 members", request.Group, request.Scheme.GetCurve())
+		return nil, apierror.New(apierror.NoCapacity, "group %d has too few spare %s keys; it is full, or lacks one of the 7 members that generate more", request.Group, request.Scheme.GetCurve())
 	case route.NextGroup == route.Group:
 		placement.Outcome.BodyDigest = digestParameters(request)
 		assignSlots, err = s.prepareSlots(request, request.CountBatchKeys(route.BatchIndex, route.BatchSize), &placement.Outcome)
