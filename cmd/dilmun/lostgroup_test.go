@@ -43,7 +43,13 @@ func (f *testFleet) replaceLostGroup() (lost []provision.Installation) {
 	f.requireFailure("node 7 answers", "node replace --lost-group --requests replacements")
 	lost = f.killGroup(1)
 	f.requireFailure("has none for node 8", "node replace 7 --lost-group --requests replacements")
-	f.runOrder("node replace --lost-group --requests replacements --host %s", strings.Join(hosts, ","))
+	f.proposeOrder("node replace --lost-group --requests replacements --host %s", strings.Join(hosts, ","))
+	approvals := f.approveProposal("alice", "bob")
+	f.startNodes(lost[:1])
+	require.Eventually(f.t, func() bool { return f.getStatus().Nodes[seat.Count].IsReachable }, waitTimeout, pollInterval)
+	f.requireFailure("node 7 answers", "fleet submit %s", approvals)
+	f.killNode(seat.Count)
+	f.runCommand("fleet submit %s", approvals)
 	return lost
 }
 

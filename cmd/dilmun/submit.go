@@ -35,5 +35,5 @@ func (s *operatorSession) repeatChecks(ctx context.Context, review *topology.Rev
 			checkedNodes = append(checkedNodes, node)
 		}
 	}
-	return errors.Join(err, s.checkRecoveries(ctx), s.checkStopped(ctx, lostNodes), s.checkShares(ctx, checkedNodes))
+	return errors.Join(err, s.checkLostGroups(review), s.checkRecoveries(ctx), s.checkStopped(ctx, lostNodes), s.checkShares(ctx, checkedNodes))
 }
