@@ -61,3 +61,17 @@ A recovery order and `restore-keys` read all names. A start verifies both log fi
 A running member that rejoins, or reopens its stores, holds its old state while it loads the new one; that peak was not measured.
 
 All of the heap stays locked in memory, because the runtime copies secrets freely, and a signer must not wait for a public record in swap either.
+
+## Measurements
+
+[The figures](../docs/performance.md#wallets) come from a machine with a load average of 100 to 280 on 32 cores, and a shared disk. They show that the memory fits, and say little about latency.
+
+| run | result |
+| --- | --- |
+| 2.5 million sign-ups at idle priority, in 3 parts, with 1,024 in flight | 51 minutes. The CPU time per wallet was 9.6, 7.1 and 6.9 ms, so it did not grow. 583,000 attempts were refused and repeated, nearly all as `overloaded`. |
+| The first run on the converted group, at 500 signatures/s, while it generated its spare keys | 754 steps above 100 ms. A restart took 13.3 s, and 200 requests were refused beside it, with all processes on 4 cores. It was not repeated there at that rate. |
+| A rebuild with 2 kills, converted group | Stopped after 4 minutes with 1,100 of 2,567 shards left. A shard took 170 ms, of which 40 were CPU time. The member was current after a later start. |
+| Steps above 100 ms | They occur at 250,000 wallets too. Whether the disk, the scheduler or key generation causes them was not traced. |
+| Two groups with shards of 2 keys, one of them filled to 4,096 shards | 40 of 40 new labels went to the other group, a creation for the full one was refused in 1 s, and it signed 500 of 500 requests. The error had blamed missing members. |
+| Locked memory at 1.9 million wallets | The heap and 3 MiB of the binary, and nothing of the log files. |
+| 128 concurrent `RefreshKey` requests, renewed as they ended, with 5 members | The member keys rotated every 1.2 s, and a request timed out after 30 s. The benchmark shortens the refresh interval instead. |
