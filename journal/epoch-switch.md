@@ -21,6 +21,7 @@ Two versions failed. The first counted only `current` peers, but a peer that wai
 The second switched once all peers but one had certified, so that a corrupt near member delays nothing. At 30% loss that one was often a clean member, and 15 of 20 seeds had a gap above 0.3 s.
 Now a single peer may keep the others waiting for 2.5 s, and for a tenth of the time.
 That version landed with a fault, which an older test of a corrupt member found: those who waited for one late peer kept the old epoch while the others switched. So a member also follows any well-connected peer that has switched.
+One corrupt near member can thus end every wait by claiming a switch, which gives the former behaviour.
 
 ## Results
 

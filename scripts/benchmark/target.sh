@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures one group in regions of 3, 2 and 2 seats at its share of the fleet's peak, while each region fails in turn. It prints
 # each window's latency above the floor, and fails if a window misses its limit, a request is refused or a signature is invalid.
-# It needs ip, unshare, /dev/net/tun and 22 cores; with fewer, the nodes share theirs, so lower RATE and CLIENT_COUNT. All phases take 15 minutes.
+# It needs ip, unshare, /dev/net/tun and 22 cores; with fewer, the nodes share theirs, so lower RATE and CLIENT_COUNT. All phases take about 20 minutes.
 #
 # Usage: target.sh [PHASE...]        Each phase restarts the nodes and the clients. R is a region: 0, 1 or 2.
 #   healthy      the peak                          rotation  the peak, while `key refresh` replaces all member keys
