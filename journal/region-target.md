@@ -49,9 +49,9 @@ its slowed CPUs need 2.1 s for the handshakes alone, and its limit is 2 s. Only 
 
 ## Results
 
-Three sessions on an otherwise idle machine of 32 cores, with 10,000 wallets, a refresh interval of 1 hour, and windows of 10 s. **Each cell is one run, and the sessions did not alternate.** A scheme has 2,500 samples
-in a window, so its p99.9 is the third slowest. Other changes of the signing policy and of OT landed between the sessions, so no gain is one change's own. No signature was invalid.
-Cells are the p99.9 above the floor in ms, as Schnorr / ECDSA. The middle session was the traced build, and its first run lost 79 s of CPU time to the host, which raised its floors.
+Three series on an otherwise idle machine of 32 cores, with 10,000 wallets, a refresh interval of 1 hour, and windows of 10 s. **Each cell is one run, and the series did not alternate.** A scheme has 2,500 samples
+in a window, so its p99.9 is the third slowest. Other changes of the signing policy and of OT landed between them, so no gain is one change's own. No signature was invalid.
+Cells are the p99.9 above the floor in ms, as Schnorr / ECDSA. The middle series was the traced build, and its first run lost 79 s of CPU time to the host, which raised its floors.
 
 | window | before | after most changes | c43aaed0 |
 | --- | --- | --- | --- |
@@ -67,13 +67,13 @@ Cells are the p99.9 above the floor in ms, as Schnorr / ECDSA. The middle sessio
 | busy Schnorr key | 88 / 288 | | |
 | through an agent: healthy; region 2 fails; is away; returns cold | | | 41 / 95; 123 / 215; 8 / 24; 10 / 45 |
 
-In the first two sessions a failure began with its window, so the healthy window had the requests that were in flight, and a warm return had the near floor. The burst had 8 s of idle time in the first, and then 23.
+In the first two series a failure began with its window, so the healthy window had the requests that were in flight, and a warm return had the near floor. The burst had 6 s of idle time in the first, and then 21.
 A sign-up's p99 while a region is away fell from about 1,000 ms above the floor to 400 to 450, once calls asked degraded members last. It is still 1.2 to 1.5 s in the first 5 s, and 1.4 s when region 0 returns.
 
 ## What remains
 
 - **A member down.** The floor of 14 ms needs the same 4 members for two thirds of the requests, and without helpers they use 1.5 cores each in the burst, and all of both on the busy key. Their replies then wait 20 to 60 ms.
-  The busy key's median rose from 34 to 109 ms above the floor between the last two sessions. More probes and more hedges both landed then, and were not separated. A hedge to the far region has no tickets, and costs VOLEs.
+  The busy key's median rose from 34 to 109 ms above the floor between the last two series. More probes and more hedges both landed then, and were not separated. A hedge to the far region has no tickets, and costs VOLEs.
 - **Healthy ECDSA.** The slowest requests take twice 54 ms, as one without tickets does, and only in the first 10 s of the load.
 - **A cold return.** The returned member has few VOLEs, and a signer's abort sends the next attempt to the far region.
 - **Not run:** 2.5 million wallets, and so the refresh every 4.4 s; windows of 20 s; any repetition; the stutter of two regions; failures through TypeScript.
