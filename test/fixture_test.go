@@ -144,6 +144,7 @@ func (c *cluster) createRecoveringKey() fixtureKey {
 }
 
 func TestFixturesOpenWithCurrentBinary(t *testing.T) {
+	t.Parallel()
 	paths, err := filepath.Glob(fixturePattern)
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)

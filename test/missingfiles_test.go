@@ -124,6 +124,7 @@ func TestGroupSignsAfterARemovalOnFourMembers(t *testing.T) {
 }
 
 func TestMemberWithoutFilesStopsSigningAtALaterTopology(t *testing.T) {
+	t.Parallel()
 	for _, commandLine := range []string{"credential revoke other --root 0", "node readmit 4"} {
 		t.Run(commandLine, func(t *testing.T) {
 			c, keys := startClusterWithKeys(t)
@@ -143,6 +144,7 @@ func TestMemberWithoutFilesStopsSigningAtALaterTopology(t *testing.T) {
 }
 
 func TestGroupResumesWhenFilesReturnToTheirPaths(t *testing.T) {
+	t.Parallel()
 	for name, returnFiles := range map[string]func(path, renamedPath string) error{
 		"renamed back": func(path, renamedPath string) error { return os.Rename(renamedPath, path) },
 		"copied back without shard files": func(path, renamedPath string) error {

@@ -161,6 +161,7 @@ func TestP4AbsentMembersCatchUpFromOnePeer(t *testing.T) {
 // P5: an acknowledged key is never lost while at most 3 of its 7 servers lose
 // their disks. Exactly 4 members acknowledge, and 3 of those lose their disks.
 func TestP5AcknowledgedKeySurvivesThreeLostDisks(t *testing.T) {
+	t.Parallel()
 	for _, operation := range []history.Operation{history.OperationRefreshKey, history.OperationCreateKey} {
 		for _, losesKeystore := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s,keystore_lost=%t", operation, losesKeystore), func(t *testing.T) {

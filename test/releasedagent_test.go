@@ -24,6 +24,7 @@ import (
 )
 
 func TestReleasedAgentDropsALostRoster(t *testing.T) {
+	t.Parallel()
 	release, c := buildRelease(t, "9fe3d9d"), apitest.StartCluster(t, 1)
 	c.Groups[0].RotateMemberKey(0)
 	sdk := c.NewClient(client.Options{Timeout: time.Minute})

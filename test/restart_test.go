@@ -18,6 +18,7 @@ import (
 )
 
 func TestStaleMemberReturnsIntoSigningSet(t *testing.T) {
+	t.Parallel()
 	const stale = 6
 	for _, missedEpochCount := range []int{1, 18, 42} {
 		t.Run(fmt.Sprintf("epochs=%d", missedEpochCount), func(t *testing.T) {
@@ -52,6 +53,7 @@ func TestStaleMemberReturnsIntoSigningSet(t *testing.T) {
 // its disk while the members with the saved refresh are down. A signature would
 // be from an earlier epoch.
 func TestRolledBackMemberDoesNotCompleteStaleQuorum(t *testing.T) {
+	t.Parallel()
 	const node = 3
 	for name, rollBack := range map[string]func(c *cluster, image diskImage) error{
 		"empty directory": func(c *cluster, _ diskImage) error { return loadgen.ClearDirectory(c.GetDataDirectory(node)) },

@@ -11,6 +11,7 @@ import (
 )
 
 func TestSilentMembersOfEachKind(t *testing.T) {
+	t.Parallel()
 	for fault, remedy := range map[history.Action]history.Action{
 		history.ActionKill: history.ActionStart, history.ActionPause: history.ActionResume, history.ActionIsolate: history.ActionHeal,
 	} {
@@ -40,6 +41,7 @@ func TestSilentMembersOfEachKind(t *testing.T) {
 }
 
 func TestRefreshWithEachSetOfThreePaused(t *testing.T) {
+	t.Parallel()
 	// Each subtest takes 7 of the 35 sets.
 	for index, sets := range slices.Collect(slices.Chunk(seat.ListSets(seat.Count-seat.Threshold), 7)) {
 		t.Run(fmt.Sprintf("part=%d", index), func(t *testing.T) {

@@ -240,6 +240,7 @@ func TestTraceWithRestartOfWholeGroup(t *testing.T) {
 }
 
 func TestTraceWithRandomFaults(t *testing.T) {
+	t.Parallel()
 	const durationS, outageLimitS = 20, 4
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
