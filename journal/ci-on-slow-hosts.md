@@ -16,6 +16,14 @@ At load averages of 60 to 100 on 32 cores, none of the 164 tests of `./test` was
 `racereport` fails on a data race, a crash, or any failure that is not a refusal or a late answer, and bounds the share of those.
 Its cost is that a test that ends with a refusal does not reach its later assertions in that run. The run without the race detector has them all.
 
+## The time of CI
+
+A test whose subtests start the clusters was not itself parallel, so nine of them, and one that waits a minute, ran one at a time before all others. That was 328 of the 627 s of `./test`.
+The wrong guess was that the cores per cluster bound the time; 2 cores with the race detector changed nothing while that phase lasted.
+
+Ed25519 verification was 52% of a sample of the simulator's profile. `roster.Key.Verify` now remembers its last valid signatures, which also serves a node. Three scenarios took 4.3 s instead of 4.8, in one run each; the whole suite was not compared.
+A process shares that memory, so the simulator's members and the clients of one `bench` verify less than separate ones would.
+
 ## Two false refusals of the product
 
 **Slow requests shortened later deadlines.** A coordinator started no attempt within 1.5 times its mean latency of the deadline. After 30 requests of 280 ms, an idle

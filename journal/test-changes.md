@@ -766,85 +766,90 @@ A model that wrote none of them read the removed lines, and found no assertion c
 
 | commit | change | verdict |
 | --- | --- | --- |
-| 4df3323 | `TestChangeWaitsForTheStalledDiskOfAFourthMember` is no expected failure, and has 5 more cases. | Stricter. |
-| f43d077 | Each cluster of `./test` and `cmd/dilmun` has [5 cores of its own](ci-on-slow-hosts.md). Those of `cmd/dilmun` run in parallel. ECDSA is tested from 4 cores instead of 16. | No assertion, limit or workload changed. There is less contention between clusters, which no test specifies. Stricter on 4 to 15 cores. |
-| de4b988 | With the race detector, a test that ends with a refusal or a late answer is inconclusive. The scripted simulations and `cmd/dilmun` no longer run with it. | **Weaker with the race detector, on purpose.** The run without it asserts every deadline and refusal. The simulations have one goroutine, and the binary of `cmd/dilmun` never had the detector. |
-| 50a0a11 | Bubbles run on all threads again, because Go 1.27 has fixed [their race](#the-race-detector-in-a-synctest-bubble). `TestRunInBubbleWithConcurrentTimers` passed 30 times without the workaround, and goes with it. | Stricter. |
-| 408d767 | The audit spool is deleted with `TestChangeStaysReplayableWhileTheAuditDiskStalls`, `TestFailedSpoolPostponesNoSnapshot`, `TestReversedTopologyChangeSurvivesACrashWhileTheAuditDiskStalls`, `TestTopologyChangeIsSpooledBeforeItsReversalIsStored`, `TestChangeSurvivesACrashWhileTheAuditDiskStallsAndTheSpoolFails` and `TestSyncIsPendingUntilTheFlushEndsOrTimesOut`. Their sequences are in `node/audit/store_test.go` of a1ecf01. | As strict, by a second model's check. The expected failure is now an assertion. |
-| 5a9eda7 | The groups of `deploy/alerts_test.yml` have 4 members where they export a margin, because fewer now raise an alert. | Every expected alert is the same. |
-| 760840a | `TestStatusWorksWithoutQuorum` of the SDK and `TestCheckReadyNeedsQuorumLeaderAndSpareKeys` expected the figures of the member with the highest index. `TestMeterHandlesRestartedUnreachableAndAddedNodes`, `TestOutageKeepsTheKeyCountAndTheCharts` and `TestRefusalsAreUnknownWhileAGroupIsUnreachable` expected partial sums. | They pinned [wrong figures](monitoring-trust.md), and now expect the fourth best, or an unknown one. |
-| 7eaad79 | The write-back's tests give way to those of the [rescue copy](missing-files.md), in `storage/nodestore` and `test/missingfiles_test.go`; a8ebfa7 adds those of the proof. Removed or renamed: `TestCloseKeepsAFileThatLostItsName`, `TestCloseRestoresAKeystoreThatWasDamagedAndRemoved`, `TestCloseRestoresARemovedKeystoreAndZeroesTheOriginal`, `TestCloseRewritesShardFilesThatWereRemovedSinceTheLastScrub`, `TestCorruptLogsAreNeitherAwaitedNorWrittenBack`, `TestDataDirectoryThatIsRenamedAndThenRemovedIsWrittenBack`, `TestFailedRestoreLeavesNoCopyOfTheKeys`, `TestFilesThatAreRemovedDuringAStorageFailureAreWrittenBack`, `TestGroupResumesAfterARemovalOnFourMembers`, `TestKeystoreThatIsRenamedAndThenRemovedIsWrittenBack`, `TestKeystoreThatIsRenamedBackOpens`, `TestMoveLeavesNoEarlierShareOnAnUnmountedVolume`, `TestMoveLeavesNoEarlierShareOnTheOldVolume`, `TestMovedKeystoreIsClosedWhenAnotherOpens`, `TestMovedKeystoreIsRecognizedAfterARefreshAndAStop`, `TestMovedKeystoreIsRestoredFromMemoryAfterItsRemoval`, `TestMovedNodeErasesTheKeystoreThatItWroteBack`, `TestNodeDoesNotWaitForOneRenamedLogOrAReturnedDirectory`, `TestPeerMonitorNeedsRecentHeartbeatsOfFourCompletePeers`, `TestRemovalOfARenamedDirectoryMayTakeSeveralAttempts`, `TestRemovedDataDirectoryGetsItsShardFilesBack`, `TestRemovedDirectoryIsWrittenBackDespiteHardLinksToItsLogs`, `TestRemovedShardsAreWrittenBackBesideARenamedKeystore`, `TestRemovedTargetOfASymlinkIsWrittenBack`, `TestRenamedFilesKeepTheirSharesAndLogAfterTheirRemoval`, `TestRetainedKeystoreCannotBeErased`, `TestSealingKeyThatIsDamagedDuringAStorageFailureIsRewritten`, `TestShardFileIsRestoredOnlyBesideAnOriginalLog`, `TestStopReopensTheStoresOnce`, `TestStopWritesBackAShardBesideARenamedLog`, `TestStopWritesBackTheShardsOfARemovedSymlinkTarget`, `TestWrittenBackKeystoreThatIsUsedStays`, `TestWrittenBackKeystoreWithALaterKeyStays`. | Every fault sequence remains, but files now return at the next start. **Weaker in two places:** after a removal on 4 members the test requires signatures, and leaving `storage_failed` is a known limit; and a node whose keystore was removed during a storage failure is restarted. A second model checked the change. |
-| c5ecce6 | `TestAbandonmentLeavesNoEarlierShareOnTheHost` is no expected failure, and the import of a forked log follows the [erasure of the former keystore](former-keystores.md). Renamed or moved: `TestArchiveIsErasableUnlessItsKeystoreIsInUse`, `TestRepeatedInstallMarksTheArchiveOfAFailedOne`. | Stricter. |
-| befd787 | [Admission by evidence](admission-by-evidence.md) keeps every fault sequence, and 4 expected failures now pass. `TestExpiryWithoutQuorum` and `TestLateMemberIsFlaggedBesideOnePeer` expect that a peer without any contact for the limit expires too. `TestTwoSidesThatRefuseEachOtherAskForAnOrder` becomes `TestTwoSidesWithoutALinkNeedNoOrder`, and `TestUnprovenMemberNamesItsReadmissionIfAnAwaitedPeerRefusesIt` becomes `TestPeerAdmitsARebootedMemberThatOnlyOthersHaveHeard`. They and one case of `TestRestartedPeersWithWrongClocksAndOneLaggingMemberRecover` must recover without an order. `TestCorruptClocksCountNoOutageTowardADelay` moves to the simulator. The checker has no exemption for a log proof, and counts recent peers in true time. Three planted bugs are rewritten. | Other expectations, which a second model accepted with the design. |
-| eae4b7f | `TestMemberDecodesFewInvalidAppendsOfAPeer` and `TestLeaderCannotFillALogWithEntriesWithoutEffect` are no expected failures. The second has disks of 12 MiB, commits its entries on all followers, and requires a recovery. | Stricter, but it no longer asks for a bound on an unlimited disk. |
-| fb06647 | `TestRequestedRefreshHealsAMemberThatStalledLongBefore`, an expected failure, becomes `TestRequestedRefreshHealsOrNamesAMemberThatStalledLongBefore`. | The reply must name the member, and the next request heal it. |
-| efef3b6 | The checker of false expiries uses the last index that a peer has received from the member, not the one on its disk. | **Weaker by one case:** a crash between a page and the next heartbeat. |
-| e645b51 | The tests of `groupstate` were copied to `migration/format4`, except those of known issues. These now run only there: `TestAbsenceStartsAtTheFirstEntryThatASeatLacks`, `TestEntryTimesStayBoundedDuringAnAbsence`, `TestMergedEntryTimesDoNotShortenAnAbsence`, `TestAdoptionForgetsOnlyUnreportedCreationsOfFormat2`, `TestImportKeepsADeletionThatTheLostLogProvablyDidNotCancel`, `TestImportRestoresALegacyCancellationWhateverTheLostLogRetains`, `TestEntryOfFormat3RefusesASignatureThatCoversTheOwners`, `TestFormat3RejectsStepsOutsideTheRoute`, `TestOutageCountsInFormat3AndNotAfterIt`, `TestKeyDeletedUnderFormat1IsErasedAfterTheUpgrade`, `TestRevocationKeepsAKeyImportFromFormat4On`, `TestImportReportsADivergedRouteOfAnEarlierFormatFromItsEntry`, `TestImportReportsThatItMayOmitACancellationOfAnEarlierFormat`, `TestFormat1EntriesKeepTheirRulesForRequests`, `TestFormat1EntryHoldsNoOwnerSet`, `TestCancellationWithoutTheOwnersSignatureIsRejectedUnderFormat3`, `TestShareClaimHasNoEffectBeforeFormat4` and `TestFormat3IgnoresStepOptions`. The live copies of `TestForkFlagIsSignedAndNeedsFormat4` and `TestTransferAppliesOnlyInAnEntryOfFormat4` were renamed, and they and three others lost their steps in an earlier format. | The move had no commit of its own. Each assertion still runs on the earlier rules. Those that follow an earlier format into the next one now end in format 4, not in format 5. |
-| 68891b3 | `TestNodeRejoinsAfterAHandoverOfRelease5de5922` is no expected failure, and waits for the state `current`. | Stricter. |
-| 73e0705 | Deleted with the support of their binaries: `TestOrderOfAReleasedBinaryIsRefused`, `TestReconcileDiscardsAnOrderOfAnEarlierRelease`, `TestReconcileDiscardsNoOrderOfAnEarlierReleaseWithoutAQuorum`, and the schema cases of `TestSuccessorKeepsTheSchemaAndTheHomeGroups`. `TestUpgradeUnderLoad`, from 9fe3d9d, replaces `TestUpgradeFromTheReleaseUnderLoad`, `TestUpgradeFromTheSecondReleaseUnderLoad` and `TestUpgradeFromTheThirdReleaseUnderLoad`. `TestLastReleaseRefusesUpgradedData` replaces `TestEachReleaseRefusesUpgradedData`. In `TestRandomOrdersUndoNothing`, the current binary gives the orders of the released ones, with the same seed. `TestLaggingMemberFollowsALoggedTopologyOfAnEarlierRelease` breaks the number of home groups instead of the schema. | **Weaker for releases up to 6f5d503:** only their fixtures are upgraded, without load. Stricter for 9fe3d9d, with a lagging member and concurrent creations. |
-| 258e08a | `TestMembersAdoptASnapshotOfAnEarlierFormat` waits for the order's entry before it requires that entry's effects. The simulated migrations also repeat the creations of format 1. | The test had read the state too early. Stricter otherwise. |
-| 6909339 | The checker also judges a peer's admission of a member that refuses itself. | Stricter. |
-| a68ea23 | `TestAbsenceCountsFromTheEntryAfterAProvenOne` goes with the log's table of entry times. The pinned conversions of 3 fixtures change with the state. | `TestReceiptAdmitsAMemberWhoseWitnessIsDown` and `TestRecordStaysSmallAndDatesTheTicksOfALongAbsence` test the replacement. |
-| d01638f | No snapshot waits for the audit disk any more. Removed: `TestNoSnapshotHidesAChangeThatTheAuditLogMayLose`, `TestLaterSnapshotDisplacesNoPostponedOne`. | Their fault sequence is in `node/audit/store_test.go` and `test/audit_test.go`. |
-| eea6f9d | Forged, mutated and later-format snapshots are [chunks](state-in-chunks.md). `TestSignedSnapshotOutlastsLaterUnsignedOnes` moves to package `snapshot`. `TestAttemptNeedsFourSignaturesAndOneCorrectSource` forges inside the offers, and gains a replayed snapshot. `TestRejoinAndRepairResumeAfterEachLostMessage` expects the new messages. `TestMemberThatMissedASnapshotVoteGetsASignedSnapshot` is no expected failure. | As strict. The checker also reloads its snapshot at each convergence. |
-| cc77942 | `TestGroupSignsAfterTheLossOfEveryLog` is no expected failure. `TestLogSurvivesTheShreddingOfBothFiles` becomes `TestGroupSignsAfterTheShreddingOfEveryDataDirectory`. The simulator's `DeleteLogStore`, and two tests of `--member-key`, also delete `signed-snapshot`, so that the state is lost as before. | The shredding test requires signatures after two orders, not a rewritten log. |
-| b55196e | `TestCredentialSignsTheOwnerSignatures` replaces `TestCredentialSignsTheOwnerSignaturesUnlessFourMembersRefuseThat`, whose fallback is deleted. | Stricter: no refusal gets a weaker signature. |
-| ca6e5d9 | Programs of releases up to 6f5d503 are unsupported. The expected failures `TestOrderSucceedsBesideAnUnstartedGroupOfARelease` and `TestFormerMachineConfirmsNoErrorBesideAnEarlierRelease` are deleted. Three tests of a released SDK run 9fe3d9d instead, and must pass. `TestFormerMachineOfAnEarlierReleaseConfirmsNoError` and `TestMembersOfMixedReleasesConfirmAnError` are renamed. | **The deleted cases are not fixed;** the changelog has their upgrade step. `TestFormerMachineConfirmsNoErrorToAReleasedSDK` makes 3 attempts instead of up to 30. |
-| 903aa48 | Deleted shortly before `import-keys` itself: `TestImportReportsNoPassThatBothBranchesHave`, `TestImportRestoresEveryKindOfName`, `TestImportAppliesItsPartsInSequence`, `TestImportRestoresOrNamesEachRequestIDOfFormat1`, `TestImportedRequestIDOfRelease51e2c67NamesItsKeysInEveryGroup`, `TestImportedPassChangesNoAnswerOfItsHome`, `TestHomeGroupNamesTheImportedKeysWhoseRequestIDItHasReused`, `TestImportNamesALaterBatchOfARepeatedCreationOfRelease51e2c67` and `TestImportNamesEachRetainedBatchOfARepeatedCreation`. | This commit does not replace them; `restore-keys` has its own tests. |
-| 0551828, 2e924dc | [Endorsed steps](endorsed-steps.md). `TestCorruptMemberCannotGiveAnUnusedLabelANewKey` and `TestLabelNeedsOnlyItsHomeAndTheGroupOfItsKey` must pass; the second first waits for the shortcut. `TestHomeGroupFindsFormat1CreationsOnEveryPageThatThreeMembersHide` runs on real states. `TestBatchesOfFormat1AnswerOnlyTheWholeCreation` replaces `TestSeparateBatchesAnswerOnlyTheWholeCreation`, and a case of `TestLogRejectsStepsOutsideTheRoute` replaces `TestLogDecidesNoStepOfASeparateBatch`. `TestRestartedGroupNeedsNoOtherGroupOfFormat1` has no list file to damage. `TestRequestIDOfFormat1GetsNoSecondKey` expects the converted record. | As strict, for creations of format 1. |
-| 0551828 | Deleted with the support of old programs: `TestRequestIDOfABulkCreationByRelease51e2c67NamesItsKeys`, and the expected failures `TestCountOfTheFirstSeparateBatchIsAConflict`, `TestRepetitionReturnsABatchOfFormat1WithoutBatch0`, `TestRelease51e2c67RepeatsABulkCreationOfALaterSDK`, `TestFirstNewLabelNeedsNoOtherGroupOfRelease51e2c67` and `TestGroupThatLacksAnUnpushedOneKeepsItsLabel`. `TestCreationNeedsEachSignatureToBeByAnOwner` replaces `TestCreationNeedsAProofOfItsOwner`. `TestCopyWithoutTheOwnersSignatureVoidsNoChangeOfOwner` and `TestLabelOfAKeyInAnotherGroupIsFoundWithoutItsHomeGroup` pin known limits. | **Weaker.** The deleted cases have upgrade steps and no fix, and a creation without any signature of its owner still succeeds. |
-| 1319173 | `TestPasskeyExampleKeepsTheRecoveryCodeOfALostResponse` loses only the line with the wallet, because the statements to sign now precede it. | As strict. |
-| 857bd7e, 7e5f20c | Twelve expected failures now pin [known limits](limits-without-a-fix.md), through `testenv.ExpectLimit`. `TestRequestIDKeepsItsKeyAfterACopyOfANodeHasRun` is new. | No assertion changed. |
-| 3b0a6bd | [One recovery order](one-recovery-order.md). Deleted with the holds, merges and orders that they tested: `TestContradictedRemedyAbandonsNoLog`, `TestDeletionBeforeAnImportErasesNoKeyOfTheOtherBranch`, `TestDescriptionShowsARepeatedKeyImport`, `TestDescriptionWarnsOfASecondAdoption`, `TestFirstRefreshErasesAKeyThatWasCreatedAfterAPowerCut`, `TestForkFlagIsSigned`, `TestImportFailsAndNamesAKeyThatArrivesAsDeleted`, `TestImportKeepsADeletionThatAnEarlierReleaseScheduledAfterTheFork`, `TestImportReplacesOnlyAConfirmedImport`, `TestImportReportsANameThatAnEarlierReleasePassedToAnotherGroup`, `TestImportRestoresTheLabelOfAnOlderKeyWithoutAdmin`, `TestKeyAvoidsHeldSlotsAfterARebootThatKeepsTheLeader`, `TestKeyOfAForkedLogIsImportedWithItsOwnerAndRequestID`, `TestLaterOrderKeepsAnImportUntilItsGroupHasAppliedIt`, `TestMemberBehindCompactionAsksForAnAbandonmentWhileCatchingUp`, `TestOneFalseStatusTurnsNoReplacementIntoAnAbandonment`, `TestOneMemberDoesNotChooseTheIndexOfAnAbandonment`, `TestOrdersRecoverTheMemberKeysOfFourLostLogs`, `TestPowerCutIsReportedOnce`, `TestPowerCutPostponesTheErasureOfNoKeyFromBeforeOrAfterIt`, `TestRemedyOfOneMemberAbandonsNoLogOfAGroupWithAQuorum`, `TestRemedyOfOneMemberSelectsNoOldRosterAndSkipsNoConfirmation`, `TestReplacementAwaitsAgreementOnEveryAwaitedLog`, `TestRestartOfThreeHostsAtATimePostponesNoErasure`, `TestSavedImportBlocksNoImportIntoAnotherGroup`, `TestSharedIndexIsNotPastTheForkAfterASecondRecoveryOrder`. | Their fault sequences are now in `groupstate/abandonment_test.go`, `groupstate/restore_test.go`, `scenario/recoveryorder_test.go` and the tests of the commands. A second model compared them, and found one without a counterpart, which 564ac70 added. |
-| 3b0a6bd | Deleted without a counterpart, because a restore no longer changes a record: `TestImportCancelsNoDeletionThatWasScheduledAfterTheOrder`, `TestImportNamesALostCancellationAndALostRecovery`, `TestImportOfALogFromBeforeADeletionDoesNotCancelIt`, `TestImportOfALongerBranchCancelsNoDeletionBetweenTwoOrders`, `TestImportRestoresACancellationAfterARecoveryOrderOfAnEarlierFormat`, `TestImportRestoresACancellationAfterAnUnnoticedFork`, `TestImportRestoresACancellationAfterTheImportOfAnotherBranch`, `TestImportRestoresACancellationBeforeManyLaterDeletions`, `TestImportRestoresACancellationOfAnEarlierFormat`, `TestImportRestoresADeletionThatTheLostBranchPostponed`, `TestImportRestoresAKeyWhoseDeletionTheLostBranchCancelled`. Their copies in `format4` test only the replay of old logs, as do those of the other deleted tests of `groupstate`. | Weaker for a deletion that completes before any order or conflict. Otherwise the log itself ends the deletion, which `TestLossOfALogEndsEachSuspendedDelay` and `TestFirstConflictWithoutAnOrderEndsEachDelay` check. |
-| 3b0a6bd | `TestDeletionAfterARestoreOfFourDisksErasesNoKeyOfTheLostBranch` expects a documented limit. `TestNextRefreshErasesTheSharesOfADeletedKey` waits one more tick. `TestMembersAdoptASnapshotOfAnEarlierFormat` and the tests of a due delay expect that the loss of a log ends it. The simulator's operator and `test/independent` give `fleet recover`, and the simulator's checker permits `delays_cancelled`. | The first is weaker, as the design decided. The others follow the new rules. |
-| 564ac70 | `TestRestoreKeepsADeletionThatWasScheduledAfterTheFork` reports the conflict before the deletion, because the first report now ends it. | As strict for the restore. |
-| 1c97dde | `TestImportVerifiesALogFromBeforeTheCheckpoint` and `TestSoleSurvivorCannotForgeAnOwnerAfterACheckpoint` must pass. The second tries 3 forgeries, and gives `--allow-earlier-checkpoint` instead of `--allow-unsigned`, as do the two tests of a lost checkpoint. | Stricter without `--allow-unsigned`. With it, a forgery still succeeds, which is a documented limit. |
-| aea7914 | `TestRebuiltLogServesACatchUpFromBeforeTheCheckpoint` is no expected failure, and moves from package `grouplog` to the simulator. | The corrupt peer omits links and certificates across two checkpoints of whole members. A checkpoint that an earlier release has logged is now a known limit, without a test. |
-| f14f603 | The checker expects no `expired` in the status of a member without a log (seed 950421). | The check was wrong: such a member admits nobody. |
-| d2bcb87 | The independent check requires that a lost log ends each pending delay. The 3 cases of `TestDeadlinesMoveOnlyByOutages` in which an order restarts one are deleted. In the next commit to it, `TestRecoveryKeepsTheShardOfAnAbsentLog` also removes the signed snapshots of the 4 lost logs. | The check follows the new rule. The test keeps its assertions. |
-| 57595c6 | `TestPrintedAbandonmentAppliesBesideAShardWithThreeShares` requires that the plain order is refused, and then passes `--allow-no-shares`. | As strict, by a second model's reading. Its faults and other assertions stay. |
-| 46f454a | The operator of `RunForkSeed` stops the branch that a remedy names. If the order then lacks shares, it copies and removes those logs, as the runbook says. | It follows the product. Faults, limits and checks stay, and every key must still sign. |
-| 59c83c2, 383b951 | [Start numbers](start-numbers.md). `TestRequestIDKeepsItsKeyAfterACopyOfANodeHasRun` must pass, with the checker on. The unit tests of the restart check answer both rounds, and give a witness 3 answers. `TestBranchesThatMeetExchangeFewRaftMessages` and the case `[0 0]` of `TestBothBranchesOfAForkRaiseAnAlert` make the quorum's branch the longer one; `TestConflictThatHaltsTheLogStartsAnErasureHold` has the other order. | As strict. A second model refused a first form that left out the other order. |
-| f17ac00 | The planted bug `settle-at-rejoin` is caught by the new `TestRejoinKeepsTheRecordsOfALongAbsence`, and no longer by a search of seeds. | The scenario is stricter than the one that had stopped catching it. **Weaker** as a test of the seeds: the first 200 missed it, and the search was stopped there. |
-| 7798f7b, 8242216 | The race report tolerates no error that also names a wrong result. The workaround for bubbles is deleted. | Stricter. A second model had found that a logged expected failure or a joined error could hide a wrong result. An exceeded bound on any duration is still tolerated with the race detector. |
-| 2d4e1af, f9e2273 | A cluster has 4 cores with the race detector. CI runs its end-to-end steps on 10 cores of their own, beside other steps. | No assertion, limit or workload changed. |
-| a5310b1, 5a543c9, ea3eb45, 994dbc1, b5239a8, 2d76983, 6266016 | Tests follow renamed functions and fields, and lint findings. | As strict. The test of 6266016 also counts the remaining files. |
-| 4468bd0, 79650d6, 27e39e3 | The simulator takes its cluster ID, credential, start time, shard identity and free space as values, and its checker applies entries through the migration. The extraction of fixtures moves to `fixturetest`. | As strict: the defaults are the former constants, and unlimited space. |
-| d05241a | `TestConversionAdmitsOnlyWhatTheLogAndTheRecordAdmitted` moves to package `migration`. | It has the same cases and assertions. |
-| 3f1a35f | `TestHomeDecidesNoNameBeforeItHasEveryPage` sends one request to the node, instead of the SDK's retries for a minute. | It requires the same refusal, but no longer through the SDK. |
-| 021c2ba | The dashboard's test uses the role `monitor` instead of `read`. Two unit tests of the status follow its new fields. | As strict. The dashboard's test no longer tries the role `read`. |
-| 6a6dba0 | `TestHealthyNodeExportsEverySeriesOfTheAlertRules` accepts a rule without a node's series if it reads `up` or a recorded series. | **Slightly weaker:** such a rule needs no selector of its own. |
-| aea7914 | `TestRebuiltLogServesACatchUpAfterAlteredPages` gives the first roster instead of its version. `TestRebuiltLogServesACatchUpFromBeforeTheFirstRotation` is new. | It has the same alterations and assertions. |
-| f4c9657 | A load scenario can name a known issue, and then checks no p99. Only the new `TestHandshakesOfManyClientsEndWithinTheRecoveryTime` does. | The earlier scenarios are unchanged. |
-| 655e7c0 | `TestRecoveryKeepsTheShardOfAnAbsentLog` also removes the signed snapshots of the 4 members without a log. `TestKeyOfAForkedLogIsRestoredWithItsOwnerAndRequestID` expects a reworded error. | The same assertions, after a greater loss. No end-to-end run of that test keeps those snapshots. |
-| d82d6f1 | The race detector starts the coordinator's package first. | The same packages run. |
-| 582da88 | The setup of a group that a handover has split waits for 4 current and 3 lagging members, instead of 7 current ones. | The test was wrong: the 3 cannot verify the log, and were current only for the first second, also at 9fe3d9d. It timed out once. The later assertions stay, and now always meet lagging members. A second model checked this, f17ac00 and 2d4e1af; on its advice the setup also requires readiness, and `cmd/dilmun` keeps 5 cores. |
-| 7107438 | `TestFewSignaturesFallBackToTheMembersOfAGroupWithoutAQuorum` shares its count of requests with a new test. | As strict. |
-| fb49ea7 | A fallback no longer ends its request. The simulator's client takes the first signature of both paths, and two unit tests cancel the request at its fallback. `TestClientSignsECDSAThroughAMemberBesideAnIsolatedSigner` must pass. The planted bug `fall-back-when-slow` uses the new action. | As strict: no fault, limit or seed changed. |
-| "Keep key records and names in packed tables" and its successor | A segment of names ends at 256 KiB instead of 2,048 records. The rejoin fixture and `TestSnapshotHasNewChunksOnlyForWhatChanged` have other names, which give the same kinds of chunks. A placement is a copy, so `TestCreationIsRememberedPermanently` compares its value. The fixture of `groupstate` compares a snapshot with the state after each entry. | As strict, and stricter. |
-| 43beb5d, a94ae88 | The first turns an expected failure into a plain assertion. The second adds a readiness check, and gives the clusters of `cmd/dilmun` 5 cores instead of 4. | Neither removes an assertion. |
-| 544d924 | `TestWitnessProvesOnlyTheCopyThatRanLast` requires an isolated restarted member to sign after the partition heals, and not before. | The test required the state in which [an outdated original signs](start-numbers.md). The later steps are unchanged. A second model checked it. |
-| "Change two tests for the share survey" | `TestSnapshotFetchKeepsChangesAndShardFiles/refreshed=true` recovers a shard with 3 shares, so it now requires the refusal and then passes `--allow-no-shares`. `TestLeaderNamesTheWithdrawalThatReturnsTheFourthShare` depended on the informed log winning a race of milliseconds against an election, which it now delays by 2 s. | The first is stricter. The second has the same assertions and total time. A second model checked both. |
-| "Change a test: the bound on direct connections is that of the node" | `TestConnectionsAreBounded` fills the node's 4,096 connections instead of a credential's 512. | As strict. `TestFullServerDividesItsConnectionsAmongCredentials` checks that one credential excludes no other. |
-| "Change tests: cover the fields of imports" | The lists in `TestEachFieldChangedAfterSigningIsRefused` and `TestEachReferenceOfAShardIsKnownToBeImmutable` gain the new fields, as both tests demand. | As strict. |
-| "Restore the capacity that the placement tests report" | 8a950df0 replaced the shard count by `IsFull`, and so left the fixture of `server/placement` reporting groups that generate nothing. It again reports that they can. | As strict as at 9fe3d9d. |
-| "Delete the tests of the former lanes" | `field/vector_test.go` goes with its code. `lanes/lanes_test.go` compares every formula at the limb bounds, and `curve/lanes_test.go` every multiplication with the portable path. The timing test has one more subject. | As strict. A second model checked it. |
-| eef110e | [The backlog rule](backlog-rule.md). `TestMemberRefusesNoSmallerBurstThatArrivesSlowly`, `TestMembersRefuseNoDistributedBurst` and `TestSteadyLoadOutlastsAShortSlowdown` must pass. The table tests of the deleted rules (`TestOnlyRequestsAfterALightLoadAreABurst`, `TestWaitingRequestIsRefusedOnceAnAttemptWouldMissItsDeadline`, `TestClientUsesHalfOfEachGrantAfterAnOutage`, `TestQueueStartsColdKeysAndThenTheNewest`, `TestQueueHoldsABurstAndShedsLastingOverload`, `TestFullQueueRefusesTheHotKey`, `TestDemandGrowsWhileABacklogDoesNotDrain`) are replaced by `queue_test.go` and `policy/deadline_test.go`, which keep the pause. The simulator's API server and `TestConnectionWithABacklogIsRefusedUntilItIsDrained` follow the read delay, now 825 ms. | No load scenario, limit or seed changed. |
-| "Change a test: cover the namespace of a request" | The list in `TestEachFieldChangedAfterSigningIsRefused` gains the new field, as the test demands. | As strict. |
-| 5defd74, f1b51a8 | `TestDistantMembersSignABurstAtTheStartOfAPartition` must pass, and a new expected failure has twice its round trip. The topology of `signingtest` lists the credential `flood`, which signers now look up. | Stricter; the same loads. |
+| 4df3323c | `TestChangeWaitsForTheStalledDiskOfAFourthMember` is no expected failure, and has 5 more cases. | Stricter. |
+| f43d0770 | Each cluster of `./test` and `cmd/dilmun` has [5 cores of its own](ci-on-slow-hosts.md). Those of `cmd/dilmun` run in parallel. ECDSA is tested from 4 cores instead of 16. | No assertion, limit or workload changed. There is less contention between clusters, which no test specifies. Stricter on 4 to 15 cores. |
+| de4b9884 | With the race detector, a test that ends with a refusal or a late answer is inconclusive. The scripted simulations and `cmd/dilmun` no longer run with it. | **Weaker with the race detector, on purpose.** The run without it asserts every deadline and refusal. The simulations have one goroutine, and the binary of `cmd/dilmun` never had the detector. |
+| 50a0a11a | Bubbles run on all threads again, because Go 1.27 has fixed [their race](#the-race-detector-in-a-synctest-bubble). `TestRunInBubbleWithConcurrentTimers` passed 30 times without the workaround, and goes with it. | Stricter. |
+| 408d7671 | The audit spool is deleted with `TestChangeStaysReplayableWhileTheAuditDiskStalls`, `TestFailedSpoolPostponesNoSnapshot`, `TestReversedTopologyChangeSurvivesACrashWhileTheAuditDiskStalls`, `TestTopologyChangeIsSpooledBeforeItsReversalIsStored`, `TestChangeSurvivesACrashWhileTheAuditDiskStallsAndTheSpoolFails` and `TestSyncIsPendingUntilTheFlushEndsOrTimesOut`. Their sequences are in `node/audit/store_test.go` of a1ecf011. | As strict, by a second model's check. The expected failure is now an assertion. |
+| 5a9eda75 | The groups of `deploy/alerts_test.yml` have 4 members where they export a margin, because fewer now raise an alert. | Every expected alert is the same. |
+| 760840a1 | `TestStatusWorksWithoutQuorum` of the SDK and `TestCheckReadyNeedsQuorumLeaderAndSpareKeys` expected the figures of the member with the highest index. `TestMeterHandlesRestartedUnreachableAndAddedNodes`, `TestOutageKeepsTheKeyCountAndTheCharts` and `TestRefusalsAreUnknownWhileAGroupIsUnreachable` expected partial sums. | They pinned [wrong figures](monitoring-trust.md), and now expect the fourth best, or an unknown one. |
+| 7eaad79f | The write-back's tests give way to those of the [rescue copy](missing-files.md), in `storage/nodestore` and `test/missingfiles_test.go`; a8ebfa7b adds those of the proof. Removed or renamed: `TestCloseKeepsAFileThatLostItsName`, `TestCloseRestoresAKeystoreThatWasDamagedAndRemoved`, `TestCloseRestoresARemovedKeystoreAndZeroesTheOriginal`, `TestCloseRewritesShardFilesThatWereRemovedSinceTheLastScrub`, `TestCorruptLogsAreNeitherAwaitedNorWrittenBack`, `TestDataDirectoryThatIsRenamedAndThenRemovedIsWrittenBack`, `TestFailedRestoreLeavesNoCopyOfTheKeys`, `TestFilesThatAreRemovedDuringAStorageFailureAreWrittenBack`, `TestGroupResumesAfterARemovalOnFourMembers`, `TestKeystoreThatIsRenamedAndThenRemovedIsWrittenBack`, `TestKeystoreThatIsRenamedBackOpens`, `TestMoveLeavesNoEarlierShareOnAnUnmountedVolume`, `TestMoveLeavesNoEarlierShareOnTheOldVolume`, `TestMovedKeystoreIsClosedWhenAnotherOpens`, `TestMovedKeystoreIsRecognizedAfterARefreshAndAStop`, `TestMovedKeystoreIsRestoredFromMemoryAfterItsRemoval`, `TestMovedNodeErasesTheKeystoreThatItWroteBack`, `TestNodeDoesNotWaitForOneRenamedLogOrAReturnedDirectory`, `TestPeerMonitorNeedsRecentHeartbeatsOfFourCompletePeers`, `TestRemovalOfARenamedDirectoryMayTakeSeveralAttempts`, `TestRemovedDataDirectoryGetsItsShardFilesBack`, `TestRemovedDirectoryIsWrittenBackDespiteHardLinksToItsLogs`, `TestRemovedShardsAreWrittenBackBesideARenamedKeystore`, `TestRemovedTargetOfASymlinkIsWrittenBack`, `TestRenamedFilesKeepTheirSharesAndLogAfterTheirRemoval`, `TestRetainedKeystoreCannotBeErased`, `TestSealingKeyThatIsDamagedDuringAStorageFailureIsRewritten`, `TestShardFileIsRestoredOnlyBesideAnOriginalLog`, `TestStopReopensTheStoresOnce`, `TestStopWritesBackAShardBesideARenamedLog`, `TestStopWritesBackTheShardsOfARemovedSymlinkTarget`, `TestWrittenBackKeystoreThatIsUsedStays`, `TestWrittenBackKeystoreWithALaterKeyStays`. | Every fault sequence remains, but files now return at the next start. **Weaker in two places:** after a removal on 4 members the test requires signatures, and leaving `storage_failed` is a known limit; and a node whose keystore was removed during a storage failure is restarted. A second model checked the change. |
+| c5ecce69 | `TestAbandonmentLeavesNoEarlierShareOnTheHost` is no expected failure, and the import of a forked log follows the [erasure of the former keystore](former-keystores.md). Renamed or moved: `TestArchiveIsErasableUnlessItsKeystoreIsInUse`, `TestRepeatedInstallMarksTheArchiveOfAFailedOne`. | Stricter. |
+| befd787f | [Admission by evidence](admission-by-evidence.md) keeps every fault sequence, and 4 expected failures now pass. `TestExpiryWithoutQuorum` and `TestLateMemberIsFlaggedBesideOnePeer` expect that a peer without any contact for the limit expires too. `TestTwoSidesThatRefuseEachOtherAskForAnOrder` becomes `TestTwoSidesWithoutALinkNeedNoOrder`, and `TestUnprovenMemberNamesItsReadmissionIfAnAwaitedPeerRefusesIt` becomes `TestPeerAdmitsARebootedMemberThatOnlyOthersHaveHeard`. They and one case of `TestRestartedPeersWithWrongClocksAndOneLaggingMemberRecover` must recover without an order. `TestCorruptClocksCountNoOutageTowardADelay` moves to the simulator. The checker has no exemption for a log proof, and counts recent peers in true time. Three planted bugs are rewritten. | Other expectations, which a second model accepted with the design. |
+| eae4b7fe | `TestMemberDecodesFewInvalidAppendsOfAPeer` and `TestLeaderCannotFillALogWithEntriesWithoutEffect` are no expected failures. The second has disks of 12 MiB, commits its entries on all followers, and requires a recovery. | Stricter, but it no longer asks for a bound on an unlimited disk. |
+| fb066478 | `TestRequestedRefreshHealsAMemberThatStalledLongBefore`, an expected failure, becomes `TestRequestedRefreshHealsOrNamesAMemberThatStalledLongBefore`. | The reply must name the member, and the next request heal it. |
+| efef3b63 | The checker of false expiries uses the last index that a peer has received from the member, not the one on its disk. | **Weaker by one case:** a crash between a page and the next heartbeat. |
+| e645b514 | The tests of `groupstate` were copied to `migration/format4`, except those of known issues. These now run only there: `TestAbsenceStartsAtTheFirstEntryThatASeatLacks`, `TestEntryTimesStayBoundedDuringAnAbsence`, `TestMergedEntryTimesDoNotShortenAnAbsence`, `TestAdoptionForgetsOnlyUnreportedCreationsOfFormat2`, `TestImportKeepsADeletionThatTheLostLogProvablyDidNotCancel`, `TestImportRestoresALegacyCancellationWhateverTheLostLogRetains`, `TestEntryOfFormat3RefusesASignatureThatCoversTheOwners`, `TestFormat3RejectsStepsOutsideTheRoute`, `TestOutageCountsInFormat3AndNotAfterIt`, `TestKeyDeletedUnderFormat1IsErasedAfterTheUpgrade`, `TestRevocationKeepsAKeyImportFromFormat4On`, `TestImportReportsADivergedRouteOfAnEarlierFormatFromItsEntry`, `TestImportReportsThatItMayOmitACancellationOfAnEarlierFormat`, `TestFormat1EntriesKeepTheirRulesForRequests`, `TestFormat1EntryHoldsNoOwnerSet`, `TestCancellationWithoutTheOwnersSignatureIsRejectedUnderFormat3`, `TestShareClaimHasNoEffectBeforeFormat4` and `TestFormat3IgnoresStepOptions`. The live copies of `TestForkFlagIsSignedAndNeedsFormat4` and `TestTransferAppliesOnlyInAnEntryOfFormat4` were renamed, and they and three others lost their steps in an earlier format. | The move had no commit of its own. Each assertion still runs on the earlier rules. Those that follow an earlier format into the next one now end in format 4, not in format 5. |
+| 68891b31 | `TestNodeRejoinsAfterAHandoverOfRelease5de5922` is no expected failure, and waits for the state `current`. | Stricter. |
+| 73e07056 | Deleted with the support of their binaries: `TestOrderOfAReleasedBinaryIsRefused`, `TestReconcileDiscardsAnOrderOfAnEarlierRelease`, `TestReconcileDiscardsNoOrderOfAnEarlierReleaseWithoutAQuorum`, and the schema cases of `TestSuccessorKeepsTheSchemaAndTheHomeGroups`. `TestUpgradeUnderLoad`, from 9fe3d9d, replaces `TestUpgradeFromTheReleaseUnderLoad`, `TestUpgradeFromTheSecondReleaseUnderLoad` and `TestUpgradeFromTheThirdReleaseUnderLoad`. `TestLastReleaseRefusesUpgradedData` replaces `TestEachReleaseRefusesUpgradedData`. In `TestRandomOrdersUndoNothing`, the current binary gives the orders of the released ones, with the same seed. `TestLaggingMemberFollowsALoggedTopologyOfAnEarlierRelease` breaks the number of home groups instead of the schema. | **Weaker for releases up to 6f5d503:** only their fixtures are upgraded, without load. Stricter for 9fe3d9d, with a lagging member and concurrent creations. |
+| 258e08ab | `TestMembersAdoptASnapshotOfAnEarlierFormat` waits for the order's entry before it requires that entry's effects. The simulated migrations also repeat the creations of format 1. | The test had read the state too early. Stricter otherwise. |
+| 69093394 | The checker also judges a peer's admission of a member that refuses itself. | Stricter. |
+| a68ea235 | `TestAbsenceCountsFromTheEntryAfterAProvenOne` goes with the log's table of entry times. The pinned conversions of 3 fixtures change with the state. | `TestReceiptAdmitsAMemberWhoseWitnessIsDown` and `TestRecordStaysSmallAndDatesTheTicksOfALongAbsence` test the replacement. |
+| d01638f9 | No snapshot waits for the audit disk any more. Removed: `TestNoSnapshotHidesAChangeThatTheAuditLogMayLose`, `TestLaterSnapshotDisplacesNoPostponedOne`. | Their fault sequence is in `node/audit/store_test.go` and `test/audit_test.go`. |
+| eea6f9da | Forged, mutated and later-format snapshots are [chunks](state-in-chunks.md). `TestSignedSnapshotOutlastsLaterUnsignedOnes` moves to package `snapshot`. `TestAttemptNeedsFourSignaturesAndOneCorrectSource` forges inside the offers, and gains a replayed snapshot. `TestRejoinAndRepairResumeAfterEachLostMessage` expects the new messages. `TestMemberThatMissedASnapshotVoteGetsASignedSnapshot` is no expected failure. | As strict. The checker also reloads its snapshot at each convergence. |
+| cc779422 | `TestGroupSignsAfterTheLossOfEveryLog` is no expected failure. `TestLogSurvivesTheShreddingOfBothFiles` becomes `TestGroupSignsAfterTheShreddingOfEveryDataDirectory`. The simulator's `DeleteLogStore`, and two tests of `--member-key`, also delete `signed-snapshot`, so that the state is lost as before. | The shredding test requires signatures after two orders, not a rewritten log. |
+| b55196ec | `TestCredentialSignsTheOwnerSignatures` replaces `TestCredentialSignsTheOwnerSignaturesUnlessFourMembersRefuseThat`, whose fallback is deleted. | Stricter: no refusal gets a weaker signature. |
+| ca6e5d95 | Programs of releases up to 6f5d503 are unsupported. The expected failures `TestOrderSucceedsBesideAnUnstartedGroupOfARelease` and `TestFormerMachineConfirmsNoErrorBesideAnEarlierRelease` are deleted. Three tests of a released SDK run 9fe3d9d instead, and must pass. `TestFormerMachineOfAnEarlierReleaseConfirmsNoError` and `TestMembersOfMixedReleasesConfirmAnError` are renamed. | **The deleted cases are not fixed;** the changelog has their upgrade step. `TestFormerMachineConfirmsNoErrorToAReleasedSDK` makes 3 attempts instead of up to 30. |
+| 903aa48c | Deleted shortly before `import-keys` itself: `TestImportReportsNoPassThatBothBranchesHave`, `TestImportRestoresEveryKindOfName`, `TestImportAppliesItsPartsInSequence`, `TestImportRestoresOrNamesEachRequestIDOfFormat1`, `TestImportedRequestIDOfRelease51e2c67NamesItsKeysInEveryGroup`, `TestImportedPassChangesNoAnswerOfItsHome`, `TestHomeGroupNamesTheImportedKeysWhoseRequestIDItHasReused`, `TestImportNamesALaterBatchOfARepeatedCreationOfRelease51e2c67` and `TestImportNamesEachRetainedBatchOfARepeatedCreation`. | This commit does not replace them; `restore-keys` has its own tests. |
+| 0551828c, 2e924dc4 | [Endorsed steps](endorsed-steps.md). `TestCorruptMemberCannotGiveAnUnusedLabelANewKey` and `TestLabelNeedsOnlyItsHomeAndTheGroupOfItsKey` must pass; the second first waits for the shortcut. `TestHomeGroupFindsFormat1CreationsOnEveryPageThatThreeMembersHide` runs on real states. `TestBatchesOfFormat1AnswerOnlyTheWholeCreation` replaces `TestSeparateBatchesAnswerOnlyTheWholeCreation`, and a case of `TestLogRejectsStepsOutsideTheRoute` replaces `TestLogDecidesNoStepOfASeparateBatch`. `TestRestartedGroupNeedsNoOtherGroupOfFormat1` has no list file to damage. `TestRequestIDOfFormat1GetsNoSecondKey` expects the converted record. | As strict, for creations of format 1. |
+| 0551828c | Deleted with the support of old programs: `TestRequestIDOfABulkCreationByRelease51e2c67NamesItsKeys`, and the expected failures `TestCountOfTheFirstSeparateBatchIsAConflict`, `TestRepetitionReturnsABatchOfFormat1WithoutBatch0`, `TestRelease51e2c67RepeatsABulkCreationOfALaterSDK`, `TestFirstNewLabelNeedsNoOtherGroupOfRelease51e2c67` and `TestGroupThatLacksAnUnpushedOneKeepsItsLabel`. `TestCreationNeedsEachSignatureToBeByAnOwner` replaces `TestCreationNeedsAProofOfItsOwner`. `TestCopyWithoutTheOwnersSignatureVoidsNoChangeOfOwner` and `TestLabelOfAKeyInAnotherGroupIsFoundWithoutItsHomeGroup` pin known limits. | **Weaker.** The deleted cases have upgrade steps and no fix, and a creation without any signature of its owner still succeeds. |
+| 13191734 | `TestPasskeyExampleKeepsTheRecoveryCodeOfALostResponse` loses only the line with the wallet, because the statements to sign now precede it. | As strict. |
+| 857bd7e6, 7e5f20c1 | Twelve expected failures now pin [known limits](limits-without-a-fix.md), through `testenv.ExpectLimit`. `TestRequestIDKeepsItsKeyAfterACopyOfANodeHasRun` is new. | No assertion changed. |
+| 3b0a6bd6 | [One recovery order](one-recovery-order.md). Deleted with the holds, merges and orders that they tested: `TestContradictedRemedyAbandonsNoLog`, `TestDeletionBeforeAnImportErasesNoKeyOfTheOtherBranch`, `TestDescriptionShowsARepeatedKeyImport`, `TestDescriptionWarnsOfASecondAdoption`, `TestFirstRefreshErasesAKeyThatWasCreatedAfterAPowerCut`, `TestForkFlagIsSigned`, `TestImportFailsAndNamesAKeyThatArrivesAsDeleted`, `TestImportKeepsADeletionThatAnEarlierReleaseScheduledAfterTheFork`, `TestImportReplacesOnlyAConfirmedImport`, `TestImportReportsANameThatAnEarlierReleasePassedToAnotherGroup`, `TestImportRestoresTheLabelOfAnOlderKeyWithoutAdmin`, `TestKeyAvoidsHeldSlotsAfterARebootThatKeepsTheLeader`, `TestKeyOfAForkedLogIsImportedWithItsOwnerAndRequestID`, `TestLaterOrderKeepsAnImportUntilItsGroupHasAppliedIt`, `TestMemberBehindCompactionAsksForAnAbandonmentWhileCatchingUp`, `TestOneFalseStatusTurnsNoReplacementIntoAnAbandonment`, `TestOneMemberDoesNotChooseTheIndexOfAnAbandonment`, `TestOrdersRecoverTheMemberKeysOfFourLostLogs`, `TestPowerCutIsReportedOnce`, `TestPowerCutPostponesTheErasureOfNoKeyFromBeforeOrAfterIt`, `TestRemedyOfOneMemberAbandonsNoLogOfAGroupWithAQuorum`, `TestRemedyOfOneMemberSelectsNoOldRosterAndSkipsNoConfirmation`, `TestReplacementAwaitsAgreementOnEveryAwaitedLog`, `TestRestartOfThreeHostsAtATimePostponesNoErasure`, `TestSavedImportBlocksNoImportIntoAnotherGroup`, `TestSharedIndexIsNotPastTheForkAfterASecondRecoveryOrder`. | Their fault sequences are now in `groupstate/abandonment_test.go`, `groupstate/restore_test.go`, `scenario/recoveryorder_test.go` and the tests of the commands. A second model compared them, and found one without a counterpart, which 564ac703 added. |
+| 3b0a6bd6 | Deleted without a counterpart, because a restore no longer changes a record: `TestImportCancelsNoDeletionThatWasScheduledAfterTheOrder`, `TestImportNamesALostCancellationAndALostRecovery`, `TestImportOfALogFromBeforeADeletionDoesNotCancelIt`, `TestImportOfALongerBranchCancelsNoDeletionBetweenTwoOrders`, `TestImportRestoresACancellationAfterARecoveryOrderOfAnEarlierFormat`, `TestImportRestoresACancellationAfterAnUnnoticedFork`, `TestImportRestoresACancellationAfterTheImportOfAnotherBranch`, `TestImportRestoresACancellationBeforeManyLaterDeletions`, `TestImportRestoresACancellationOfAnEarlierFormat`, `TestImportRestoresADeletionThatTheLostBranchPostponed`, `TestImportRestoresAKeyWhoseDeletionTheLostBranchCancelled`. Their copies in `format4` test only the replay of old logs, as do those of the other deleted tests of `groupstate`. | Weaker for a deletion that completes before any order or conflict. Otherwise the log itself ends the deletion, which `TestLossOfALogEndsEachSuspendedDelay` and `TestFirstConflictWithoutAnOrderEndsEachDelay` check. |
+| 3b0a6bd6 | `TestDeletionAfterARestoreOfFourDisksErasesNoKeyOfTheLostBranch` expects a documented limit. `TestNextRefreshErasesTheSharesOfADeletedKey` waits one more tick. `TestMembersAdoptASnapshotOfAnEarlierFormat` and the tests of a due delay expect that the loss of a log ends it. The simulator's operator and `test/independent` give `fleet recover`, and the simulator's checker permits `delays_cancelled`. | The first is weaker, as the design decided. The others follow the new rules. |
+| 564ac703 | `TestRestoreKeepsADeletionThatWasScheduledAfterTheFork` reports the conflict before the deletion, because the first report now ends it. | As strict for the restore. |
+| 1c97dde9 | `TestImportVerifiesALogFromBeforeTheCheckpoint` and `TestSoleSurvivorCannotForgeAnOwnerAfterACheckpoint` must pass. The second tries 3 forgeries, and gives `--allow-earlier-checkpoint` instead of `--allow-unsigned`, as do the two tests of a lost checkpoint. | Stricter without `--allow-unsigned`. With it, a forgery still succeeds, which is a documented limit. |
+| aea79149 | `TestRebuiltLogServesACatchUpFromBeforeTheCheckpoint` is no expected failure, and moves from package `grouplog` to the simulator. | The corrupt peer omits links and certificates across two checkpoints of whole members. A checkpoint that an earlier release has logged is now a known limit, without a test. |
+| f14f6032 | The checker expects no `expired` in the status of a member without a log (seed 950421). | The check was wrong: such a member admits nobody. |
+| d2bcb87b | The independent check requires that a lost log ends each pending delay. The 3 cases of `TestDeadlinesMoveOnlyByOutages` in which an order restarts one are deleted. In the next commit to it, `TestRecoveryKeepsTheShardOfAnAbsentLog` also removes the signed snapshots of the 4 lost logs. | The check follows the new rule. The test keeps its assertions. |
+| 57595c63 | `TestPrintedAbandonmentAppliesBesideAShardWithThreeShares` requires that the plain order is refused, and then passes `--allow-no-shares`. | As strict, by a second model's reading. Its faults and other assertions stay. |
+| 46f454a4 | The operator of `RunForkSeed` stops the branch that a remedy names. If the order then lacks shares, it copies and removes those logs, as the runbook says. | It follows the product. Faults, limits and checks stay, and every key must still sign. |
+| 59c83c24, 383b951d | [Start numbers](start-numbers.md). `TestRequestIDKeepsItsKeyAfterACopyOfANodeHasRun` must pass, with the checker on. The unit tests of the restart check answer both rounds, and give a witness 3 answers. `TestBranchesThatMeetExchangeFewRaftMessages` and the case `[0 0]` of `TestBothBranchesOfAForkRaiseAnAlert` make the quorum's branch the longer one; `TestConflictThatHaltsTheLogStartsAnErasureHold` has the other order. | As strict. A second model refused a first form that left out the other order. |
+| f17ac003 | The planted bug `settle-at-rejoin` is caught by the new `TestRejoinKeepsTheRecordsOfALongAbsence`, and no longer by a search of seeds. | The scenario is stricter than the one that had stopped catching it. **Weaker** as a test of the seeds: the first 200 missed it, and the search was stopped there. |
+| 7798f7bc, 82422164 | The race report tolerates no error that also names a wrong result. The workaround for bubbles is deleted. | Stricter. A second model had found that a logged expected failure or a joined error could hide a wrong result. An exceeded bound on any duration is still tolerated with the race detector. |
+| 2d4e1af5, f9e2273d | A cluster has 4 cores with the race detector. CI runs its end-to-end steps on 10 cores of their own, beside other steps. | No assertion, limit or workload changed. |
+| a5310b19, 5a543c9c, ea3eb457, 994dbc1a, b5239a81, 2d769833, 6266016f | Tests follow renamed functions and fields, and lint findings. | As strict. The test of 6266016f also counts the remaining files. |
+| 4468bd0d, 79650d61, 27e39e30 | The simulator takes its cluster ID, credential, start time, shard identity and free space as values, and its checker applies entries through the migration. The extraction of fixtures moves to `fixturetest`. | As strict: the defaults are the former constants, and unlimited space. |
+| d05241aa | `TestConversionAdmitsOnlyWhatTheLogAndTheRecordAdmitted` moves to package `migration`. | It has the same cases and assertions. |
+| 3f1a35fd | `TestHomeDecidesNoNameBeforeItHasEveryPage` sends one request to the node, instead of the SDK's retries for a minute. | It requires the same refusal, but no longer through the SDK. |
+| 021c2ba0 | The dashboard's test uses the role `monitor` instead of `read`. Two unit tests of the status follow its new fields. | As strict. The dashboard's test no longer tries the role `read`. |
+| 6a6dba0f | `TestHealthyNodeExportsEverySeriesOfTheAlertRules` accepts a rule without a node's series if it reads `up` or a recorded series. | **Slightly weaker:** such a rule needs no selector of its own. |
+| aea79149 | `TestRebuiltLogServesACatchUpAfterAlteredPages` gives the first roster instead of its version. `TestRebuiltLogServesACatchUpFromBeforeTheFirstRotation` is new. | It has the same alterations and assertions. |
+| f4c96574 | A load scenario can name a known issue, and then checks no p99. Only the new `TestHandshakesOfManyClientsEndWithinTheRecoveryTime` does. | The earlier scenarios are unchanged. |
+| 655e7c00 | `TestRecoveryKeepsTheShardOfAnAbsentLog` also removes the signed snapshots of the 4 members without a log. `TestKeyOfAForkedLogIsRestoredWithItsOwnerAndRequestID` expects a reworded error. | The same assertions, after a greater loss. No end-to-end run of that test keeps those snapshots. |
+| d82d6f1e | The race detector starts the coordinator's package first. | The same packages run. |
+| 582da885 | The setup of a group that a handover has split waits for 4 current and 3 lagging members, instead of 7 current ones. | The test was wrong: the 3 cannot verify the log, and were current only for the first second, also at 9fe3d9d. It timed out once. The later assertions stay, and now always meet lagging members. A second model checked this, f17ac003 and 2d4e1af5; on its advice the setup also requires readiness, and `cmd/dilmun` keeps 5 cores. |
+| 71074383 | `TestFewSignaturesFallBackToTheMembersOfAGroupWithoutAQuorum` shares its count of requests with a new test. | As strict. |
+| fb49ea77 | A fallback no longer ends its request. The simulator's client takes the first signature of both paths, and two unit tests cancel the request at its fallback. `TestClientSignsECDSAThroughAMemberBesideAnIsolatedSigner` must pass. The planted bug `fall-back-when-slow` uses the new action. | As strict: no fault, limit or seed changed. |
+| 8a950df0 and its successor | A segment of names ends at 256 KiB instead of 2,048 records. The rejoin fixture and `TestSnapshotHasNewChunksOnlyForWhatChanged` have other names, which give the same kinds of chunks. A placement is a copy, so `TestCreationIsRememberedPermanently` compares its value. The fixture of `groupstate` compares a snapshot with the state after each entry. | As strict, and stricter. |
+| 43beb5dc, a94ae889 | The first turns an expected failure into a plain assertion. The second adds a readiness check, and gives the clusters of `cmd/dilmun` 5 cores instead of 4. | Neither removes an assertion. |
+| 544d924d | `TestWitnessProvesOnlyTheCopyThatRanLast` requires an isolated restarted member to sign after the partition heals, and not before. | The test required the state in which [an outdated original signs](start-numbers.md). The later steps are unchanged. A second model checked it. |
+| eeb86e11 | `TestSnapshotFetchKeepsChangesAndShardFiles/refreshed=true` recovers a shard with 3 shares, so it now requires the refusal and then passes `--allow-no-shares`. `TestLeaderNamesTheWithdrawalThatReturnsTheFourthShare` depended on the informed log winning a race of milliseconds against an election, which it now delays by 2 s. | The first is stricter. The second has the same assertions and total time. A second model checked both. |
+| d4d0d1be | `TestConnectionsAreBounded` fills the node's 4,096 connections instead of a credential's 512. | As strict. `TestFullServerDividesItsConnectionsAmongCredentials` checks that one credential excludes no other. |
+| 35735252 | The lists in `TestEachFieldChangedAfterSigningIsRefused` and `TestEachReferenceOfAShardIsKnownToBeImmutable` gain the new fields, as both tests demand. | As strict. |
+| 1dd18eba | 8a950df0 replaced the shard count by `IsFull`, and so left the fixture of `server/placement` reporting groups that generate nothing. It again reports that they can. | As strict as at 9fe3d9d. |
+| 89e84f82 | `field/vector_test.go`, with `TestVectorsAcceptTheLargestLimbs` and `TestVectorsMatchElements`, goes with its code. `lanes/lanes_test.go` compares every formula at the limb bounds, and `curve/lanes_test.go` every multiplication with the portable path. The timing test has one more subject. | As strict. A second model checked it. |
+| eef110e6 | [The backlog rule](backlog-rule.md). `TestMemberRefusesNoSmallerBurstThatArrivesSlowly`, `TestMembersRefuseNoDistributedBurst` and `TestSteadyLoadOutlastsAShortSlowdown` must pass. The table tests of the deleted rules (`TestOnlyRequestsAfterALightLoadAreABurst`, `TestWaitingRequestIsRefusedOnceAnAttemptWouldMissItsDeadline`, `TestClientUsesHalfOfEachGrantAfterAnOutage`, `TestQueueStartsColdKeysAndThenTheNewest`, `TestQueueHoldsABurstAndShedsLastingOverload`, `TestFullQueueRefusesTheHotKey`, `TestDemandGrowsWhileABacklogDoesNotDrain`) are replaced by `queue_test.go` and `policy/deadline_test.go`, which keep the pause. The simulator's API server and `TestConnectionWithABacklogIsRefusedUntilItIsDrained` follow the read delay, now 825 ms. | No load scenario, limit or seed changed. |
+| 7c4a68f5 | The list in `TestEachFieldChangedAfterSigningIsRefused` gains the new field, as the test demands. | As strict. |
+| 5defd740, f1b51a81 | `TestDistantMembersSignABurstAtTheStartOfAPartition` must pass, and a new expected failure has twice its round trip. The topology of `signingtest` lists the credential `flood`, which signers now look up. | Stricter; the same loads. |
 | 4d2dad32 | [Serialized orders](serialized-orders.md). No two versions conflict, so the tests of resolving them go with the code: `TestBackupFollowsAReplacementThatAResolutionHides`, `TestOrderBesideARivalNeedsNoFormerOperators`, `TestOrderUnitesMembersWithAHandoverAndWithItsRival`, `TestPushResolvesATieOfTwoHandovers`, `TestPushResolvesATieWithSeveralUnconfirmedOrders`, `TestReconcileKeepsAnOrderConfirmedWithoutAnAddedGroup`, `TestReconcileKeepsTheHomeGroupsBesideAnUnpushedGroup`, `TestResolutionDiscardsNoGroupThatAnEarlierReleaseAdded`, `TestResolutionDiscardsOnlyAnUnsentReadmission`, `TestResolutionKeepsAConfirmedReplacementBesideTwoUnsentOnes`, `TestResolutionKeepsADiscardedAuthorityButNoRetiredOne`, `TestResolutionKeepsARecoveryOrderThatMembersMayHaveUsed`, `TestResolutionKeepsAnUnconfirmedRevocationOfAnApprovedOrder`, `TestResolutionKeepsTheConfirmedOfTwoAddedGroups`, `TestResolutionKeepsTheConfirmedOrderOfAnEvenlySplitGroup`, `TestResolutionKeepsTheKeyRecoveriesOfBothSides`, `TestResolutionKeepsTheReadmissionOfALostNode`, `TestResolutionLeavesTheFourthShareInService`, `TestResolutionPrefersTheOrderWithAReplacement`, `TestResolutionRepeatsAReplacementWhoseSerialTheRivalUsed`, `TestResolutionReportsAKeptReadmission`, `TestResolutionRestoresNoLostCheckpoint`, `TestResolutionRevokesOnlyTheCredentialsThatTheRivalRevoked`, `TestResolutionThatTakesOverAGroupIsPushed`, `TestRivalDocumentRestoresNoRetiredAuthority`. | Their properties (no confirmed order is undone, no revoked credential or replaced machine returns) are checked by `provision/model_test.go`, `scenario/certification_test.go` and `cmd/dilmun/twodirectories_test.go`. |
 | The same | The directory saves no uncertified version, and the log decides a replacement. Deleted: `TestDiscardedAddressLeavesTheCertificateOfThePresentHost`, `TestDiscardedGroupServesNoCreation`, `TestFormerRevocationIsSignedAgainOnlyIfAGroupHoldsIt`, `TestIgnoredReplacementStaysUnconfirmedAndAllowsAnother`, `TestOrderSkipsAnUnstartedGroupAfterARecoveryOrder`, `TestOrdersFailWhileADiscardedReplacementKeepsItsSeat`, `TestRestoredDirectoryTrustsTheCAOfAConflictingRetirement`, `TestRevocationByOneOperatorIsNoConflictWithAWaitingOrder`, `TestRevocationSendsNoSavedOrderAgainstARunningNode`, `TestSavedRetirementCutsOffNoMajority`, `TestUnverifiedReplacementStaysUnconfirmed`. | Replaced by `provision/follow_test.go`, `topology/order_test.go`, `groupstate/topology_test.go` and `cmd/dilmun/root_test.go`. |
 | The same | `TestTransferAppliesOnlyInAnEntryOfTheCurrentFormat`, `TestTransferNeedsThePresentConsentOfItsOperators` become the tests of `consent_test.go` and `groupstate/topology_test.go`. Renamed and ported: `TestBackupWithUnsentReplacementsCertifiesNoReplacedMachine`, `TestLaterOrderSkipsAnUnstartedGroupAfterAnUndoneOrderForItsMember`, `TestOldGroupsKnowAnAddedGroupBeforeItHasAKey`, `TestRestoredDirectoryWithASavedOrderReachesNodesOfANewCA`, `TestRevocationOfADiscardedCredentialHidesNoResolutionFromTheLog`. The simulator's `UpdateTopology` derives signed orders from the changed document, and `HasTopology` compares orders too. `TestRemedyOfOneMemberSelectsNoOldRoster` tests `fetchOrderRosters` alone. `TestMemberWithoutFilesStopsSigningAtALaterTopology` moves the root or readmits a node, because no other version exists without a quorum. `TestOperatorCannotVoidHerRemovalByRevoking` expects that the revocation is ignored, not refused. In `TestPartialRevocationOfAReplacedOperatorBlocksNoOther`, `fleet push` names the dropped revocation in a warning, and no longer fails. `TestFirstKeyOfAnAddedGroupNeedsNoOtherGroup` must pass. | Only the root must know an added group before its first key; otherwise as strict. A second model checked it. |
-| | `./test` runs in a private network namespace. Before, the isolating tests put their packet filter rules, for their own ports, on the host. | No test changes. |
-| 7cf8147, 0ff5497 | `TestUnreadResponsesOfSeveralCredentialsLeaveMemoryForOthers` must pass. | Stricter; the same load. |
-| "Change tests: follow two signatures that the audit log needs" | The tests of `node/audit` pass `AppendTopology` a `Signed`, and `sessionCase.verifyRequest` drops the new first result of `VerifySigner`. | The same steps and assertions. |
+| 3eb691b8 | `./test` runs in a private network namespace. Before, the isolating tests put their packet filter rules, for their own ports, on the host. | No test changes. |
+| 7cf81471, 0ff54979 | `TestUnreadResponsesOfSeveralCredentialsLeaveMemoryForOthers` must pass. | Stricter; the same load. |
+| db119c2c | The tests of `node/audit` pass `AppendTopology` a `Signed`, and `sessionCase.verifyRequest` drops the new first result of `VerifySigner`. | The same steps and assertions. |
 | 25d1a05f | The simulator's convergence also waits for a [held epoch switch](epoch-switch.md), during which a member is `current` with a pending update. The planted bug `acknowledge-before-store` follows its line. | A second model found it stricter. |
 | 523509c6 | The dialer's test link has a coordinator. | The same steps and assertions. |
 | 40ef7843 | Without the helpers, `TestSpareTicketsLeaveTheStockToSessions` allows 64 spare offers per second instead of none, and requires an undelayed session after them. | **Weaker** by [design](region-target.md#causes). A second model checked the bound. |
-| "Change a test: expect the role import among the known ones" | `TestMonitorReadsOnlyTheStatus` expects `import` in the error's list of roles. | The role is new. |
+| 411fccb6 | `TestMonitorReadsOnlyTheStatus` expects `import` in the error's list of roles. | The role is new. |
 | daee63f7 | The simulator's checker compares the outcomes of a creation by value. The table of names returns copies, so equal outcomes had different addresses. | As strict, by a second model's review. |
-| d655d3dc, cbe8c44c, a518f168, 3ba888ba, 03cca895, "Use a label in the Python example" | Tests follow changed interfaces: `Creator`, a helper's attempts by shard, package `format1`, `EndorseSteps`, `Fetch`, and the example's label. | The assertions are the same. |
-| "Change a test: a slow log admits 3 more creations" | `TestBacklogLimitsCreations` expects 19 in place of 16, because a creation now counts as [delayed after 3 s](sign-up-cost.md). It has a new case for an election. | **Looser by design.** It follows the product's limit exactly, by a second model's review. |
-| "Change tests: move the root and partition nodes among random orders", and the two that follow it | The random orders gain moves of the root, replacements of two seats and the remedy for an overtaken `declare-lost`. After a move, a credential whose command warned that only the root has it is not checked. Each test fleet reserves its addresses. | Stricter, apart from that exemption, which no earlier order needed. |
-| "Change a test: observe 3 joint switches, however long the refreshes take" | `TestFourMembersSwitchEpochsTogetherBesideThreeLossyOnes` required 3 refreshes within 60 s. It now runs for 60 s and until the third, for at most 5 minutes. | The bound on the skew and the seed stay, and it sees at least as many switches. **Weaker** on the pace of refresh, which [stalled as much before](epoch-switch.md#results) and is a known issue. |
+| d655d3dc, cbe8c44c, a518f168, 3ba888ba, 03cca895, cf007492 | Tests follow changed interfaces: `Creator`, a helper's attempts by shard, package `format1`, `EndorseSteps`, `Fetch`, and the example's label. | The assertions are the same. |
+| b02ddbf6 | `TestBacklogLimitsCreations` expects 19 in place of 16, because a creation now counts as [delayed after 3 s](sign-up-cost.md). It has a new case for an election. | **Looser by design.** It follows the product's limit exactly, by a second model's review. |
+| 128c3355, and the two that follow it | The random orders gain moves of the root, replacements of two seats and the remedy for an overtaken `declare-lost`. After a move, a credential whose command warned that only the root has it is not checked. Each test fleet reserves its addresses. | Stricter, apart from that exemption, which no earlier order needed. |
+| 9bbf4e71 | `TestFourMembersSwitchEpochsTogetherBesideThreeLossyOnes` required 3 refreshes within 60 s. It now runs for 60 s and until the third, for at most 5 minutes. | The bound on the skew and the seed stay, and it sees at least as many switches. **Weaker** on the pace of refresh, which [stalled as much before](epoch-switch.md#results) and is a known issue. |
+| 799f6235 | The recovery planner's fixture gains the data of a share survey, and a count of matching shares moves to a helper. | The same cases and assertions. |
+| 68620d66, 67c46c12, 9eebd8f7, 0341865b | A test fleet reserves its loopback addresses. The model of orders keeps an accepted candidate open for its rivals. Two tests follow a command's steps and the status's new remedy. | None removes an assertion. The model is stricter. |
+| d23d634d, 2548d0da | The kernels' unit tests follow `XorMasked` on slices, and the signed weights of `AddLeaves`. | The VOLE's reference test still pins every message. |
+| 15f72be1 | The planted bug `repeat-creation` removes the name from the packed table. | The same fault and expected violation. |
+| c8fdb7eb | Ten tests of `./test` run beside the others instead of before them. | Each cluster has the same cores, limits and workload. |
