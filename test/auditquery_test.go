@@ -25,7 +25,8 @@ func TestAuditQueryNamesWhoSignedWithAKey(t *testing.T) {
 	formatPublicKey := func(key ed25519.PrivateKey) string { return hex.EncodeToString(key[ed25519.SeedSize:]) }
 	owners, err := client.OwnerSet{Owners: [][]byte{firstOwner[ed25519.SeedSize:], secondOwner[ed25519.SeedSize:]}}.Encode()
 	require.NoError(t, err)
-	key, err := c.sdk.CreateKey(c.ctx, client.ECDSA, client.CreateOptions{Label: "alice", Owner: owners})
+	// signWithOptions repeats a refused request of a scheme outside schemes, and the members may have signed both.
+	key, err := c.sdk.CreateKey(c.ctx, schemes[len(schemes)-1], client.CreateOptions{Label: "alice", Owner: owners})
 	require.NoError(t, err)
 	certificate, err := c.sdk.Delegate(c.ctx, key.ID, secondOwner, sessionKey[ed25519.SeedSize:], time.Now().Add(time.Hour))
 	require.NoError(t, err)
