@@ -45,8 +45,17 @@ The log cannot take the order, because former operators could then declare every
 
 The random test exempts a credential that only the root had when the root moved. Its command warns of that.
 
+## Faults that a test with real processes found
+
+| fault | fix | rejected, and why |
+| --- | --- | --- |
+| After the former root returned with a version of its own, only `fleet push` named the conflict. `credential add` succeeded, and a credential of the other side could not be revoked. | `status` compares the groups' logs. The commands refuse each version except a revocation, and fail if a group refuses one. One operator's revocation is signed for each side. | Refusing revocations too. They hold on the root's side at once, and the second move keeps them. |
+| Two directories replaced the same two seats, and each won one. Both commands reported only the loss, and `node install` failed for the whole host. | The command lists the parts that hold. The host skips a staged node whose order is withdrawn, or whose serial another machine has taken. | An atomic order for several groups, which would need the root. |
+| The root moved to a rebuilt group, which has its group key's public half and no share. Each later order timed out with "repeat the command". | A receipt says that the share is missing. `move-root` refuses such a group, and a root that loses its shares later gets the true remedy. | A new group key, which changes a rule of the log. |
+
 ## What remains
 
+- A conflict between groups has no metric, because no node knows of it. Only the commands show it.
 - The source for orders grew by about 1,600 lines, against a target of 2,000 fewer. Certification and the orders' merge rules outweigh the deleted resolutions. The manifest's bookkeeping of former machines (`follow.go`, `former.go`, `reversal.go`) and the parsers of earlier releases stay.
 - `scripts/benchmark/orders.sh` has run only on 21 nodes. Its defaults measure a lost region and a power cut on 280, and `orders.sh 1001 0` the time of an order on 1,001.
 - No order marks a shard as lost, so a group that lacks one stays `repairing`.

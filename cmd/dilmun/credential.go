@@ -5,11 +5,14 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
@@ -75,17 +78,61 @@ func (c *credentialRevokeCommand) revokeAlone(ctx context.Context, app *applicat
 	if signed.Operators.IsZero() {
 		return errors.New("the cluster has a single operator; omit --operator-key, and use the profile in the operator directory")
 	}
-	if signed, err = signed.RevokeCredential(c.ID, key); err != nil {
-		return fmt.Errorf("%w; see `dilmun credential list` and `dilmun operator list`", err)
-	}
-	confirmation, err := sdk.ConfirmTopology(ctx, signed)
+	revoked, acceptedCount, err := c.revokeInTopologies(ctx, sdk, key, signed)
 	if err != nil {
-		return err
-	} else if confirmation.Err != nil {
-		return fmt.Errorf("%w\nRepeat the command to complete the order", confirmation.Err)
+		// The survey waits for every node, so it must not delay the first attempt.
+		survey, surveyErr := ordering.FetchSurvey(ctx, sdk, signed)
+		conflict := survey.CheckConflict()
+		if conflict == nil {
+			return errors.Join(err, surveyErr)
+		}
+		fmt.Fprintf(os.Stderr, "dilmun: warning: %v\n", conflict)
+		if revoked, acceptedCount, err = c.revokeInTopologies(ctx, sdk, key, append([]*topology.Signed{survey.Topology}, survey.Rivals...)...); err != nil {
+			return err
+		}
 	}
-	reportUnstartedGroups(confirmation)
-	return app.printOrderResult(signed, confirmation.AcceptedCount, object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID))
+	return app.printOrderResult(revoked, acceptedCount, object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID))
+}
+
+// revokeInTopologies revokes the credential in each of documents that has it, and returns the last of those.
+// It succeeds once every group has confirmed one of the results, or a document that lacks the credential.
+func (c *credentialRevokeCommand) revokeInTopologies(ctx context.Context, sdk *client.Client, key ed25519.PrivateKey, documents ...*topology.Signed) (revoked *topology.Signed, acceptedCount int, err error) {
+	hasCredential := func(signed *topology.Signed) bool {
+		return signed.FindCredential(c.ID) != nil || slices.Contains(signed.ListRevocations(), c.ID)
+	}
+	isKnown := slices.ContainsFunc(documents, hasCredential)
+	var refusals error
+	var confirmations []*client.Confirmation
+	for _, signed := range documents {
+		isRevocable := hasCredential(signed) || !isKnown
+		if isRevocable {
+			if signed, err = signed.RevokeCredential(c.ID, key); err != nil {
+				refusals = fmt.Errorf("%w; see `dilmun credential list` and `dilmun operator list`", err)
+				continue
+			}
+		}
+		confirmation, err := sdk.ConfirmTopology(ctx, signed)
+		if err != nil {
+			return nil, 0, err
+		}
+		if confirmations = append(confirmations, confirmation); isRevocable {
+			revoked, acceptedCount = signed, confirmation.AcceptedCount
+		}
+	}
+	if refusals != nil {
+		return nil, 0, refusals
+	}
+	for _, confirmation := range confirmations {
+		for _, group := range confirmation.UnconfirmedGroups {
+			if !slices.ContainsFunc(confirmations, func(other *client.Confirmation) bool {
+				return group*seat.Count < len(other.Receipts) && !slices.Contains(other.UnconfirmedGroups, group)
+			}) {
+				return nil, 0, fmt.Errorf("%w\nRepeat the command to complete the order", confirmation.Err)
+			}
+		}
+	}
+	reportUnstartedGroups(confirmations[0])
+	return revoked, acceptedCount, nil
 }
 
 func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) error {
@@ -128,6 +175,9 @@ func (credentialListCommand) Run(ctx context.Context, app *application, sdk *cli
 	signed, err := app.fetchTopology(ctx, sdk)
 	if err != nil {
 		return err
+	}
+	if err := app.surveyConflict(ctx, sdk).CheckConflict(); err != nil {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: the credentials may differ between the groups: %v\n", err)
 	}
 	// A former operator's revocation counts only if a log has it.
 	if len(signed.ListFormerRevocations(signed.Authority)) > 0 {

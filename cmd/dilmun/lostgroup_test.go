@@ -113,6 +113,7 @@ func TestNewMachinesTakeTheNamesOfALostGroup(t *testing.T) {
 		key := runJSON[keyResult](f.backend, "key create --scheme ed25519 --label new-%d --group %d", index, index%2)[0]
 		f.backend.signAndVerify(key, key.PublicKey, "")
 	}
+	f.requireFailure("group 1 lacks the shares of its group key", "fleet move-root 1")
 	state := f.getStatus().Nodes[seat.Count].State
 	testenv.ExpectFailure(t, "A group with a lost shard is never current", func(t require.TestingT) { require.Equal(t, client.NodeCurrent, state) })
 }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
@@ -80,6 +82,29 @@ func (s *operatorSession) followNodes(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr, "dilmun: warning: an unconfirmed order has no effect, because its group has logged another: %s\n", order.Describe())
 	}
 	return cmp.Or(survey.CheckReleases(), s.FollowSurvey(survey))
+}
+
+// surveyConflict returns nil, and downloads no document, if all logs have one body. It only warns of an error, because it adds to another result.
+func (a *application) surveyConflict(ctx context.Context, sdk *client.Client) (survey *ordering.Survey) {
+	loggedIDs := map[topology.ID]bool{}
+	for members := range slices.Chunk(sdk.FetchTopologyReceipts(ctx), seat.Count) {
+		for _, member := range members {
+			if member.LoggedID != (topology.ID{}) && client.CountReceipts(members, func(other *topology.Receipt) bool { return other.LoggedID == member.LoggedID }) >= seat.Threshold {
+				loggedIDs[member.LoggedID] = true
+			}
+		}
+	}
+	if len(loggedIDs) < 2 {
+		return nil
+	}
+	signed, err := a.fetchTopology(ctx, sdk)
+	if err == nil {
+		survey, err = ordering.FetchSurvey(ctx, sdk, signed)
+	}
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: the groups have different topologies, which could not be compared: %v\n", err)
+	}
+	return survey
 }
 
 // fetchTopology returns the newest topology that the profile or a node has.

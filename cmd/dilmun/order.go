@@ -48,7 +48,7 @@ func (s *operatorSession) sendOrders(ctx context.Context) (*ordering.Outcome, er
 		}
 	}
 	outcome.Rivals, outcome.RootTopology = s.Survey.Rivals, cmp.Or(outcome.RootTopology, s.Survey.RootTopology)
-	if err := cmp.Or(s.FollowSurvey(outcome.Survey), s.completeReplacements(), outcome.Err); err != nil {
+	if err := cmp.Or(s.FollowSurvey(outcome.Survey), s.completeReplacements(), describePartialOutcome(outcome)); err != nil {
 		return outcome, err
 	}
 	if s.NeedsPublication() {
@@ -57,6 +57,21 @@ func (s *operatorSession) sendOrders(ctx context.Context) (*ordering.Outcome, er
 		}
 	}
 	return outcome, nil
+}
+
+// describePartialOutcome returns outcome.Err, with the parts of the order that hold all the same.
+func describePartialOutcome(outcome *ordering.Outcome) error {
+	if outcome.Err == nil || len(outcome.AppliedOrders) == 0 {
+		return outcome.Err
+	}
+	var parts, remedy string
+	for _, order := range outcome.AppliedOrders {
+		parts += "\n- " + order.Describe()
+		if order.Kind == topology.OrderReplacement {
+			remedy = "\nCopy manifest.json to the machines of those nodes, run `dilmun node install` there, and give the clients their addresses with `dilmun fleet push`."
+		}
+	}
+	return fmt.Errorf("only these parts of the order are in effect:%s%s\nThe other parts have failed: %w", parts, remedy, outcome.Err)
 }
 
 // publishOrders needs the root, so its failure does not fail the order.
@@ -86,7 +101,9 @@ func (s *operatorSession) confirmVersion(ctx context.Context, result object, awa
 		return 0, err
 	}
 	reportUnstartedGroups(confirmation)
-	switch root := int(s.Topology.Root.Group); {
+	switch root, refusing := int(s.Topology.Root.Group), ordering.ListRefusingGroups(confirmation, s.Topology); {
+	case len(refusing) > 0:
+		return 0, fmt.Errorf("%w\nThe order holds only in the other groups: %w", confirmation.Err, ordering.NewConflictError(refusing))
 	case slices.Contains(confirmation.UnconfirmedGroups, root), confirmation.Err != nil && s.Confirmation.NeedsEveryGroup:
 		return 0, fmt.Errorf("%w\nEach of those groups applies it as soon as it can. Run `dilmun fleet push` to confirm that, once `dilmun status` shows 4 current members in each", confirmation.Err)
 	case confirmation.Err != nil:
@@ -123,8 +140,8 @@ type fleetPushCommand struct{}
 
 // Run sends only what is in effect already: the directory saves no other order.
 func (fleetPushCommand) Run(ctx context.Context, session *operatorSession) error {
-	if len(session.Survey.Rivals) > 0 && session.Topology.Root.Term != "" {
-		return errors.New("some groups have logged a topology that conflicts with the root's; `dilmun fleet move-root` supersedes both")
+	if err := session.Survey.CheckConflict(); err != nil {
+		return err
 	}
 	// Only a new version ends a conflict of an earlier release.
 	if len(session.Survey.Rivals) > 0 || session.HasUnknownHomeGroups() {
@@ -162,6 +179,16 @@ func (s *operatorSession) applyRootFlag(group *int) error {
 	if silent := s.Survey.ListSilentGroups(); len(silent) > 0 {
 		fmt.Fprintf(os.Stderr, "dilmun: warning: groups %v do not answer; one that has a later version than %d refuses this one, until you run `dilmun fleet move-root` again\n", silent, s.Topology.ApprovedID.Version)
 	}
+	for _, rival := range s.Survey.Rivals {
+		for _, credential := range rival.Credentials {
+			if s.Topology.FindCredential(credential.ID) == nil {
+				fmt.Fprintf(os.Stderr, "dilmun: warning: the move discards credential %q, which only a conflicting topology has\n", credential.ID)
+			}
+		}
+	}
+	if s.Survey.HasLostGroupKey(*group) {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: group %d lacks the shares of its group key, so it can certify no later version\n", *group)
+	}
 	s.NextRootGroup = new(uint16(*group))
 	return nil
 }
@@ -171,6 +198,10 @@ type fleetMoveRootCommand struct {
 }
 
 func (c *fleetMoveRootCommand) Run(ctx context.Context, session *operatorSession) error {
+	// A move to the present root loses nothing, and may end a conflict.
+	if c.Group >= 0 && c.Group != int(session.Topology.Root.Group) && session.Survey.HasLostGroupKey(c.Group) {
+		return fmt.Errorf("group %d lacks the shares of its group key, so it can certify no version; name another group", c.Group)
+	}
 	if err := session.applyRootFlag(&c.Group); err != nil {
 		return err
 	}

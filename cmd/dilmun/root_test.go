@@ -106,6 +106,49 @@ func TestSecondMoveOfTheRootUnitesAHandoverAndItsRival(t *testing.T) {
 	require.NotContains(t, other.runCommand("operator list"), "alice")
 }
 
+// The former root returns with a credential that no other group had.
+func TestCommandsNameAConflictWithTheFormerRoot(t *testing.T) {
+	const conflict = "have a topology that conflicts with the root's"
+	f := startHomeGroups(t)
+	keys := append(runJSON[keyResult](f.backend, "key create --scheme ed25519 --group 0"), runJSON[keyResult](f.backend, "key create --scheme ed25519 --group 1")...)
+	other, second := f.copyOperatorDirectory("other"), f.killGroup(1)
+	f.runOrder("credential add early --role sign,read --out early")
+	f.runOrder("credential add kept --role sign,read --out kept")
+	first := f.killGroup(0)
+	f.startNodes(second)
+	for node := seat.Count; node < 2*seat.Count; node++ {
+		other.waitForState(node, client.NodeCurrent)
+	}
+	other.runOrder("fleet move-root 1")
+	other.proposeOrder("fleet configure --spare-shards 5")
+	approvals := other.approveProposal("alice", "bob")
+	f.startNodes(first)
+	f.runCommand("fleet wait --all")
+
+	for _, s := range []shell{f.shell, other} {
+		require.Contains(t, s.runCommand("status"), "topology_conflict")
+	}
+	other.requireFailure(conflict, "fleet submit %s", approvals)
+	other.requireFailure(conflict, "credential add late --role sign,read --out late")
+	other.requireFailure("Add --root 1", "credential revoke early")
+
+	t.Log("one operator revokes a credential of one side, and one of both")
+	other.requireFailure("names no credential", "credential revoke absent --operator-key alice.key")
+	other.runCommand("credential revoke early --operator-key alice.key")
+	early := f.useProfile("early/profile.json")
+	early.requireFailure("revoked or never added", "sign %s --message-hex 00", keys[0].KeyID)
+	other.runCommand("credential revoke backend --operator-key alice.key")
+	for _, key := range keys {
+		f.backend.requireFailure("revoked or never added", "sign %s --message-hex 00", key.KeyID)
+	}
+
+	t.Log("the printed remedy revokes the other side's credential, and ends the conflict")
+	other.runOrder("credential revoke kept --root 1")
+	f.useProfile("kept/profile.json").requireFailure("revoked or never added", "sign %s --message-hex 00", keys[0].KeyID)
+	require.NotContains(t, other.runCommand("status"), "topology_conflict")
+	other.runOrder("credential add late --role sign,read --out late")
+}
+
 // Two directories have given 3 members and 4 members conflicting versions, as an earlier release could.
 func TestOrderUnitesThreeMembersWithARivalOfAHandover(t *testing.T) {
 	f := planFleet(t)

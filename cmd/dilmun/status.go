@@ -3,12 +3,14 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 )
 
 // maxListedNodeCount is the size of the largest cluster whose healthy nodes the status lists by default.
@@ -19,9 +21,20 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
+	surveys := make(chan *ordering.Survey, 1)
+	go func() { surveys <- app.surveyConflict(ctx, sdk) }()
 	report, err := fleetstatus.FetchReport(ctx, sdk)
 	if err != nil {
 		return err
+	}
+	// No node knows of a conflict with another group.
+	if survey := <-surveys; survey.CheckConflict() != nil {
+		alert, groups := client.Alert{Name: "topology_conflict", Message: survey.CheckConflict().Error()}, survey.ListRivalGroups()
+		for i, node := range report.Nodes {
+			if slices.Contains(groups, node.Group) {
+				report.Nodes[i].Alerts = append(node.Alerts, alert)
+			}
+		}
 	}
 	return app.printResult(report, "%s", formatReport(report, c.All || len(report.Nodes) <= maxListedNodeCount))
 }

@@ -167,3 +167,30 @@ func TestLogOfItsGroupDecidesAReplacement(t *testing.T) {
 	require.Empty(t, signed.Orders)
 	require.Contains(t, signed.GetMember(9).APIAddress, f.getHost(7))
 }
+
+// Group 1 is down when one directory proposes to replace nodes 2 and 9, and it has applied another replacement of node 9.
+func TestPartlyAppliedReplacementIsReportedAndInstalled(t *testing.T) {
+	f := startHomeGroups(t)
+	other := f.copyOperatorDirectory("other")
+	f.initHost(7, "--replace 9 --out first")
+	f.initHost(8, "--replace 2,9 --out second")
+	root := f.killGroup(0)
+	other.runOrder("node replace 9 --request first/request-9.json --host %s", f.getHost(7))
+	replaced := f.killGroup(1)
+	f.startNodes(slices.Delete(root, 2, 3))
+	for _, node := range []int{0, 1, 3, 4, 5, 6} {
+		f.waitForState(node, client.NodeCurrent)
+	}
+	f.proposeOrder("node replace --force --requests second --host %s,%[1]s", f.getHost(8))
+	f.requireFailure("only these parts of the order are in effect:\n- REPLACE node 2:", "fleet submit %s", f.approveProposal("alice", "bob"))
+
+	f.startNodes(slices.Delete(replaced, 2, 3))
+	for _, node := range []int{7, 8, 10, 11, 12, 13} {
+		f.waitForState(node, client.NodeCurrent)
+	}
+	f.runOrder("fleet push")
+	installations := runJSON[provision.Installation](f.shell, "node install %s %s", manifestFlags, f.getHost(8))
+	require.Equal(t, provision.Installation{Node: 9, IsFormer: true}, installations[1])
+	f.startNodes(installations[:1])
+	f.waitForState(2, client.NodeCurrent)
+}

@@ -242,6 +242,7 @@ func (m *Member) SyncTopology() (topology.Receipt, error) {
 	}
 	if m.isConfirmed() && m.getRefusal() == "" {
 		receipt.IsProven, receipt.IsCurrent, receipt.GroupStarts = true, m.getOwnStatus().State == StateCurrent, m.state.GetGroupStarts()
+		receipt.LacksGroupKeyShare = receipt.GroupKey != [32]byte{} && m.useGroupKeyShare(func([]byte) error { return nil }) != nil
 		if logged := m.state.GetLoggedTopology(); logged != nil {
 			admitted := m.getLoggable().admitted
 			receipt.IsLogged = logged.ID == t.ID || admitted != nil && logged.ID == admitted.ID

@@ -42,6 +42,8 @@ type OrderStatus struct {
 	DecidedSerials [seat.Count]uint64 `cbor:"8,keyasint,omitzero"`
 	// CandidateID is the version that the root's log has accepted as the successor of LoggedID.
 	CandidateID ID `cbor:"9,keyasint,omitzero"`
+	// LacksGroupKeyShare reports that the member cannot sign with GroupKey.
+	LacksGroupKeyShare bool `cbor:"10,keyasint,omitempty"`
 }
 
 // HasStored reports whether the member has the body and the revocations of s, or a later body of its term.

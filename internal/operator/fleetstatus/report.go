@@ -158,7 +158,7 @@ func summarizeNode(status client.NodeStatus, isHidden bool) Node {
 	case client.NodeExpired:
 		node.Remedy = fmt.Sprintf("run `dilmun node readmit %d` if the machine stayed in safe custody, otherwise `dilmun node replace %[1]d`", node.Node)
 	case client.NodeFrozen:
-		node.Remedy = fmt.Sprintf("two machines used this member key; run `dilmun node replace %d`", node.Node)
+		node.Remedy = fmt.Sprintf("two machines used this member key; stop a replaced machine of this seat that still runs, and otherwise run `dilmun node replace %d`", node.Node)
 	case client.NodeUnreachable:
 		node.Remedy = fmt.Sprintf("start the node; if its machine or keystore is lost, run `dilmun node replace %d`", node.Node)
 		if status.HasInvalidCertificate {

@@ -52,6 +52,8 @@ type Outcome struct {
 	StoredNodes []int
 	// UnloggedGroups lists the groups that have confirmed the order by storing it.
 	UnloggedGroups []int
+	// AppliedOrders holds the new orders that are confirmed and in effect. Each group decides its own, so Err may concern only the others.
+	AppliedOrders []topology.SignedOrder
 	// Err is nil if every group has confirmed the order, and no concurrent one has overridden it.
 	Err error
 }
@@ -99,6 +101,7 @@ func SendOrders(ctx context.Context, sdk *client.Client, signed *topology.Signed
 		return nil, err
 	}
 	outcome := &Outcome{Survey: survey}
+	var confirmedGroups []int
 	for _, group := range delivery.Groups {
 		members := survey.getMembers(group)
 		holders, others := splitHolders(group, members, awaited[group], signed)
@@ -108,13 +111,19 @@ func SendOrders(ctx context.Context, sdk *client.Client, signed *topology.Signed
 		case confirmation.Kind == topology.OrderIntact && len(absent) > 0:
 			err = fmt.Errorf("node %d has not stored the order; repeat the order's command%s", absent[0], client.DescribeFailure(members))
 		case isLogged(group, members):
-			err = checkEffects(survey.Topology, group, newOrders)
+			confirmedGroups, err = append(confirmedGroups, group), checkEffects(survey.Topology, group, newOrders)
 		case acceptsStorage && isStored(holders, others):
 			outcome.UnloggedGroups, err = append(outcome.UnloggedGroups, group), checkEffects(survey.Topology, group, newOrders)
 		default:
 			err = newUnconfirmedError(group, members, holders, others, acceptsStorage)
 		}
 		outcome.Err = errors.Join(outcome.Err, err)
+	}
+	confirmedGroups = append(confirmedGroups, outcome.UnloggedGroups...)
+	for _, order := range newOrders {
+		if slices.Contains(confirmedGroups, int(order.Group)) && order.IsInEffect(survey.Topology.Topology) {
+			outcome.AppliedOrders = append(outcome.AppliedOrders, order)
+		}
 	}
 	return outcome, nil
 }

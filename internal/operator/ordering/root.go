@@ -27,7 +27,23 @@ var (
 	ErrUncertified = errors.New("the order is not certified, and may still take effect")
 	// ErrSuperseded reports an order that a concurrent one has overridden.
 	ErrSuperseded = errors.New("a concurrent order has taken effect in place of this one")
+	// ErrConflict reports groups that refuse every version of the root.
+	ErrConflict = errors.New("a topology that conflicts with the root's")
 )
+
+// NewConflictError returns an ErrConflict with its remedy.
+func NewConflictError(groups []int) error {
+	return fmt.Errorf("groups %v have %w, and refuse its versions; `dilmun fleet move-root` supersedes both", groups, ErrConflict)
+}
+
+// ListRefusingGroups returns the unconfirmed groups in which more members have refused signed than have stored it.
+func ListRefusingGroups(confirmation *client.Confirmation, signed *topology.Signed) []int {
+	return slices.DeleteFunc(slices.Clone(confirmation.UnconfirmedGroups), func(group int) bool {
+		members := confirmation.Receipts[group*seat.Count:][:seat.Count]
+		refusing := slices.DeleteFunc(slices.Clone(members), func(receipt client.TopologyReceipt) bool { return receipt.Refusal == nil || receipt.HasStored(signed) })
+		return len(refusing) <= client.CountReceipts(members, func(receipt *topology.Receipt) bool { return receipt.HasStored(signed) })
+	})
+}
 
 // NewRootError returns an ErrRootUnavailable for a root without a quorum or without a group key.
 func NewRootError(group uint16, detail string) error {
@@ -39,12 +55,15 @@ func WaitForRoot(ctx context.Context, sdk *client.Client, own *topology.Signed) 
 	root := int(own.Root.Group)
 	isReady := func(_ int, members []client.TopologyReceipt) bool {
 		return client.CountReceipts(members, func(receipt *topology.Receipt) bool {
-			return receipt.IsLogged && receipt.CandidateID == topology.ID{} && receipt.GroupKey != [32]byte{}
+			return receipt.IsLogged && receipt.CandidateID == topology.ID{} && receipt.GroupKey != [32]byte{} && !receipt.LacksGroupKeyShare
 		}) >= seat.Threshold
 	}
 	receipts, err := sdk.Deliver(ctx, client.Delivery{Topology: own, Groups: []int{root}, IsComplete: isReady})
 	if err != nil {
 		return nil, err
+	}
+	if (&Survey{Receipts: receipts}).HasLostGroupKey(root) {
+		return nil, fmt.Errorf("%w: the root, which is group %d, lacks the shares of its group key; run `dilmun fleet move-root` with another group", ErrRootUnavailable, root)
 	}
 	if members := receipts[root*seat.Count:][:seat.Count]; !isReady(root, members) {
 		return nil, NewRootError(own.Root.Group, fmt.Sprintf("lacks %d current members that can certify it%s", seat.Threshold, client.DescribeFailure(members)))

@@ -191,6 +191,24 @@ func (s *Survey) isRival(logged *topology.Signed) bool {
 	return s.Topology.CheckAuthority(logged.Authority) != nil
 }
 
+// ListRivalGroups returns the groups that have logged one of Rivals.
+func (s *Survey) ListRivalGroups() (groups []int) {
+	for group := range len(s.Receipts) / seat.Count {
+		if s.findLoggedBody(group, s.Rivals) != nil {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// CheckConflict returns an ErrConflict if Rivals is not empty. Any version ends a conflict of an earlier release, which has no term.
+func (s *Survey) CheckConflict() error {
+	if s == nil || len(s.Rivals) == 0 || s.Topology.Root.Term == "" {
+		return nil
+	}
+	return NewConflictError(s.ListRivalGroups())
+}
+
 // OverrideUnloggedLosses raises the serial of each admission above those of UnloggedLosses for its node. A forged serial raises none by much.
 func (s *Survey) OverrideUnloggedLosses(orders []topology.Order) {
 	for i, order := range orders {
@@ -237,6 +255,11 @@ func (s *Survey) FindGroupKey(group uint16) (key roster.Key, isFound bool) {
 		}
 	}
 	return roster.Key{}, false
+}
+
+// HasLostGroupKey reports whether so many members of group lack their share of its group key that the others cannot certify a version.
+func (s *Survey) HasLostGroupKey(group int) bool {
+	return s.isConfirmed(group, func(receipt *topology.Receipt) bool { return receipt.LacksGroupKeyShare })
 }
 
 // HasAnswer reports whether any node has given a receipt.

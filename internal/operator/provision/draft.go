@@ -61,6 +61,9 @@ func (o *Operator) linkDraft(base *topology.Signed, next *topology.Topology) err
 		next.StartTerm(*o.NextRootGroup, o.Survey.Rivals...)
 		return nil
 	}
+	if err := o.checkConflict(); err != nil {
+		return err
+	}
 	key, hasKey := o.Survey.FindGroupKey(base.Root.Group)
 	if next.Root.GroupKey == (roster.Key{}) && !hasKey || base.Root.Term == "" && root == nil {
 		return ordering.NewRootError(base.Root.Group, fmt.Sprintf("lacks %d current members that report its group key", seat.Threshold))
@@ -71,6 +74,14 @@ func (o *Operator) linkDraft(base *topology.Signed, next *topology.Topology) err
 		next.Parent = root.ApprovedID
 	}
 	next.Root.GroupKey = cmp.Or(next.Root.GroupKey, key)
+	return nil
+}
+
+// checkConflict refuses a version that some groups would refuse, and that the next move of the root may discard. That move keeps a revocation.
+func (o *Operator) checkConflict() error {
+	if err := o.Survey.CheckConflict(); err != nil && (!o.Confirmation.NeedsEveryGroup || o.Confirmation.IsHandover) {
+		return fmt.Errorf("no version of the topology is added: %w", err)
+	}
 	return nil
 }
 
@@ -274,6 +285,9 @@ func (o *Operator) signTopology(base *topology.Signed, next *topology.Topology) 
 // submitVersion has an approved body certified if it needs that, and then saves it.
 func (o *Operator) submitVersion(signed *topology.Signed) (err error) {
 	if signed.Parent != (topology.ID{}) {
+		if err := o.checkConflict(); err != nil {
+			return err
+		}
 		if signed, err = o.Certify(signed); err != nil {
 			return err
 		}

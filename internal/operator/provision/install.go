@@ -65,7 +65,7 @@ func (h Host) InstallManifest(manifest *Manifest) ([]Installation, error) {
 			return nil, err
 		} else if isPending || h.isBeingReplaced(manifest, number) {
 			pending = append(pending, Installation{Node: number, IsPending: true})
-		} else if request, err := h.loadRequest(manifest, number, ""); err == nil && manifest.isFormerMachine(request) {
+		} else if request, err := h.loadRequest(manifest, number, ""); err == nil && manifest.isFormerMachine(request) || h.isSuccessorSuperseded(manifest, signed, number) {
 			pending = append(pending, Installation{Node: number, IsFormer: true})
 		} else {
 			continue
@@ -104,6 +104,25 @@ func (h Host) InstallManifest(manifest *Manifest) ([]Installation, error) {
 		return writeFile(config.TLS.CertificateFile, certificates[index], publicMode)
 	})
 	return installations, cmp.Or(err, unenrolledErr)
+}
+
+// isSuccessorSuperseded reports whether a concurrent order or a withdrawal has given the seat of this host's staged node to a machine on another host.
+func (h Host) isSuccessorSuperseded(manifest *Manifest, signed *topology.Signed, number int) bool {
+	staged, err := h.loadRequest(manifest, number, stagingName)
+	if err != nil || number >= signed.GetNodeCount() {
+		return false
+	}
+	order := signed.GetMember(number).Replacement
+	if order.Serial < max(1, staged.ReplacementSerial) || order.MemberKey == staged.MemberKey && !order.IsWithdrawn {
+		return false
+	}
+	present, err := h.loadRequest(manifest, number, "")
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	// A withdrawal or a reversal, which skips the share check, may have returned the seat to this host's present node.
+	mayHaveSeat := order.IsWithdrawn || order.SkipsShareCheck || order.Serial > staged.ReplacementSerial || order.MemberKey == present.MemberKey
+	return !mayHaveSeat && !manifest.Nodes[number].Request.IsSameMachine(present)
 }
 
 // saveConfiguredTrustFiles updates a node's topology_file and tls.ca_file if they are not the host's. It keeps a newer topology, and its CA.
