@@ -54,6 +54,8 @@ func TestQueryJoinsTheLinesOfEachEvent(t *testing.T) {
 			files[directory+"audit-0000000009.jsonl"] = creation + formatSignLine(10+node, node, 1, "a", "signed") + formatSignLine(20, node, 2, "a", "signed")
 			files[directory+"audit-0000000010.jsonl"] = formatSignLine(30, node, 3, "b", "key_disabled")
 			files[directory+"audit.jsonl"] = formatSignLine(300, node, 4, "a", "signed") + order
+		} else {
+			files[directory+"audit.jsonl"] = creation + order
 		}
 	}
 	expected := []string{
