@@ -3,7 +3,10 @@ package apihandler
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"regexp"
+	"sync"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -11,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 )
@@ -53,29 +55,66 @@ func (strictJSONCodec) Marshal(message any) ([]byte, error) {
 }
 
 func (strictJSONCodec) Unmarshal(data []byte, message any) error {
-	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
-		return err
+	decoded := message.(proto.Message)
+	if err := protojson.Unmarshal(data, decoded); err != nil {
+		// The decoder quotes the offending token, which can be a private key.
+		return errors.New("invalid JSON message " + decodingErrorPattern.FindString(err.Error()))
 	}
-	if creation, isCreation := message.(*dilmunv1.CreateKeysRequest); isCreation {
-		return findEmptyName(data, creation)
+	// protojson accepts a few invalid numbers, such as 1e, on which findEmptyName would see no field.
+	if !json.Valid(data) {
+		return errors.New("invalid JSON message: syntax error")
+	}
+	return findEmptyName(decoded.ProtoReflect(), func() json.RawMessage { return data }, false)
+}
+
+// decodingErrorPattern matches the position and the cause in an error of protojson, and no value. A secret is longer than a field name.
+var decodingErrorPattern = regexp.MustCompile(`unexpected EOF|\(line \d+:\d+\)(: (invalid value for \w+ field \w+|` +
+	`(unknown|duplicate) field( "[\w -]{1,31}")?|unexpected (token|character)|invalid (value|character|escape code|UTF-8)))?`)
+
+// findEmptyName refuses an empty request ID, and an empty or null label, namespace or owner, in or below any message that defines a key.
+// The decoded message cannot tell those from an omitted field, and would give a key that cannot be found again, or that has no owner.
+// getJSON returns the source of message, which is parsed again only if it defines a key.
+func findEmptyName(message protoreflect.Message, getJSON func() json.RawMessage, isInDefinition bool) error {
+	fields := message.Descriptor().Fields()
+	isInDefinition = isInDefinition || fields.ByName("label") != nil && fields.ByName("owner") != nil
+	getValues := decodeLazily[map[string]json.RawMessage](getJSON)
+	for index := range fields.Len() {
+		field := fields.Get(index)
+		getValue := func() json.RawMessage {
+			if value, isGiven := getValues()[field.JSONName()]; isGiven {
+				return value
+			}
+			return getValues()[field.TextName()]
+		}
+		switch name := field.Name(); {
+		case field.Message() == nil:
+			if isInDefinition && (name == "request_id" && string(getValue()) == `""` ||
+				(name == "label" || name == "owner" || name == "namespace") && getValue() != nil && !message.Has(field)) {
+				return fmt.Errorf("%s is empty; give it a value, or omit it", name)
+			}
+		case field.IsMap() || !message.Has(field):
+		case field.IsList():
+			list, getElements := message.Get(field).List(), decodeLazily[[]json.RawMessage](getValue)
+			for i := range list.Len() {
+				if err := findEmptyName(list.Get(i).Message(), func() json.RawMessage { return getElements()[i] }, isInDefinition); err != nil {
+					return fmt.Errorf("%s[%d]: %w", name, i, err)
+				}
+			}
+		default:
+			if err := findEmptyName(message.Get(field).Message(), getValue, isInDefinition); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-// findEmptyName refuses a creation whose JSON has an empty name or owner, or a null label, namespace or owner. The decoded
-// creation cannot tell those from an omitted field, and would give a key that cannot be found again, or that has no owner.
-func findEmptyName(data []byte, creation *dilmunv1.CreateKeysRequest) error {
-	var fields, authorization map[string]json.RawMessage
-	// data is a valid message, in which authorization is optional.
-	_ = json.Unmarshal(data, &fields)
-	_ = json.Unmarshal(fields["authorization"], &authorization)
-	sizes := map[string]int{"label": len(creation.GetLabel()), "owner": len(creation.GetOwner()), "namespace": len(creation.GetNamespace())}
-	for _, name := range []string{"label", "owner", "namespace", "requestId", "request_id"} {
-		if fields[name] != nil && sizes[name] == 0 || string(authorization[name]) == `""` {
-			return fmt.Errorf("%s is empty; give it a value, or omit it", name)
-		}
-	}
-	return nil
+// decodeLazily returns a function that decodes the result of getJSON at its first call. That JSON must be a valid Value.
+func decodeLazily[Value any](getJSON func() json.RawMessage) func() Value {
+	return sync.OnceValue(func() (value Value) {
+		_ = json.Unmarshal(getJSON(), &value)
+		return value
+	})
 }
 
 // findUnknownField returns an error for the first unknown field in a decoded binary message, at any depth.
