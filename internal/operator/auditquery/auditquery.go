@@ -67,20 +67,28 @@ type query struct {
 
 // Run writes JSON Lines in the order of time. It reads the audit files at any depth below directories.
 func Run(ctx context.Context, directories []string, options Options, output io.Writer) error {
-	all, err := findSeries(directories)
-	if err != nil {
-		return err
-	}
 	writer := bufio.NewWriterSize(output, 1<<16)
 	q := &query{
 		Options: options, seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}, encoder: jsontext.NewEncoder(writer),
 		signatures: map[identity]*object{}, changes: map[identity]struct{}{}, gaps: map[string]bool{},
 	}
-	tasks, ctx := errgroup.WithContext(ctx)
+	all, err := q.findSeries(directories)
+	if err != nil {
+		return err
+	}
+	var segments []*series
 	for _, s := range all {
+		split, err := s.splitSegments(ctx)
+		if err != nil {
+			return err
+		}
+		segments = append(segments, split...)
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	for _, s := range segments {
 		tasks.Go(func() error { return s.readFiles(ctx, q) })
 	}
-	tasks.Go(func() error { return cmp.Or(q.mergeSeries(all), writer.Flush()) })
+	tasks.Go(func() error { return cmp.Or(q.mergeSeries(segments), writer.Flush()) })
 	if err := tasks.Wait(); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -38,7 +39,14 @@ func (q *query) reportGap(start, end time.Time, format string, args ...any) {
 }
 
 func (s *series) checkSequence(q *query, next *line) {
+	if s.segmentIndex > 0 {
+		return
+	}
+	if s.firstTime.IsZero() {
+		s.firstTime = next.Time
+	}
 	if next.Sequence == 0 {
+		s.lastUnnumberedTime = next.Time
 		return
 	}
 	s.nodes[next.Node] = true
@@ -64,8 +72,28 @@ func (s *series) checkSequence(q *query, next *line) {
 	}
 }
 
-// reportFinalGaps names the changes that no series of a directory has, and the members of the read groups that have no line.
+// reportUncheckedTimes names the times for which a directory has no audit files, or only lines without a sequence.
+func (q *query) reportUncheckedTimes(all []*series) {
+	signStartTimes := map[string]time.Time{}
+	for _, s := range all {
+		if s.hasSignLines {
+			signStartTimes[s.directory] = s.firstTime
+		}
+	}
+	for _, s := range all {
+		// The audit files have each line of the other series too.
+		if start, hasFiles := signStartTimes[s.directory]; !hasFiles || !s.firstTime.IsZero() && (start.IsZero() || s.firstTime.Before(start)) {
+			q.reportGap(time.Time{}, start, "%s: the audit files, which have the sign lines, are missing", s.directory)
+		}
+		if !s.lastUnnumberedTime.IsZero() {
+			q.reportGap(time.Time{}, s.lastUnnumberedTime, "%s: lines of an earlier release have no node and no sequence, so missing lines and members are undetectable", s.directory)
+		}
+	}
+}
+
+// reportFinalGaps names the changes that no series of a directory has, and the members without a line in the read groups and the key's group.
 func (q *query) reportFinalGaps(all []*series) {
+	q.reportUncheckedTimes(all)
 	runs, nodes := map[string][]sequenceRun{}, map[int]bool{}
 	for _, s := range all {
 		runs[s.directory] = append(runs[s.directory], s.changeRuns...)
@@ -82,7 +110,11 @@ func (q *query) reportFinalGaps(all []*series) {
 			}
 		}
 	}
-	for _, node := range slices.Sorted(maps.Keys(nodes)) {
+	expectedNodes := slices.Sorted(maps.Keys(nodes))
+	if id, err := keyid.Parse(q.KeyID); err == nil {
+		expectedNodes = append(expectedNodes, int(id.Group)*seat.Count)
+	}
+	for _, node := range expectedNodes {
 		for index := range seat.Count {
 			if peer := node - node%seat.Count + index; !nodes[peer] {
 				q.reportGap(time.Time{}, time.Time{}, "no file has a line of node %d", peer)

@@ -9,7 +9,6 @@ import (
 	"encoding/json/v2"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -28,6 +27,9 @@ const (
 
 // fileNamePattern matches the name of a series, and then a time of earlier releases, a number, or nothing for the current file.
 var fileNamePattern = regexp.MustCompile(`^(audit|changes|orders)(?:-(\d{4}-.*)|-(\d+))?\.jsonl$`)
+
+// renamedFilePattern also matches the files that another program has rotated or compressed.
+var renamedFilePattern = regexp.MustCompile(`^(audit|changes|orders).*\.jsonl`)
 
 // line has the fields that the query reads, or that differ between the nodes' lines of one event.
 type line struct {
@@ -49,30 +51,40 @@ type line struct {
 // series is the files of one name in one directory, oldest first.
 type series struct {
 	directory string
-	paths     []string
-	batches   chan []line
+	// hasSignLines is true for the audit files.
+	hasSignLines bool
+	paths        []string
+	// The series sends only the lines of one segment. That with segmentIndex 0 checks all lines for gaps.
+	segmentIndex, segmentCount int
+	batches                    chan []line
 	// lines is the rest of the batch that the merge has received.
 	lines []line
 
 	// The series' goroutine owns these until it has closed batches.
-	lastSign   line
-	changeRuns []sequenceRun
-	nodes      map[int]bool
+	lastSign line
+	// firstTime is that of the first line, and lastUnnumberedTime that of the last line without a sequence.
+	firstTime, lastUnnumberedTime time.Time
+	segments                      segmentCounter
+	changeRuns                    []sequenceRun
+	nodes                         map[int]bool
 }
 
-// findSeries searches each root at any depth.
-func findSeries(roots []string) (all []*series, err error) {
+// findSeries searches each root at any depth, and reports the audit logs that it cannot read.
+func (q *query) findSeries(roots []string) (all []*series, err error) {
 	byName := map[string]*series{}
 	for _, root := range roots {
 		hasFile := false
 		// The separator makes WalkDir follow a root that is a symbolic link.
 		err := filepath.WalkDir(root+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() || !fileNamePattern.MatchString(entry.Name()) {
+			if err != nil || entry.IsDir() || !renamedFilePattern.MatchString(entry.Name()) {
 				return err
+			} else if !fileNamePattern.MatchString(entry.Name()) {
+				q.reportGap(time.Time{}, time.Time{}, "%s is not read; decompress it, and restore the name that the node gave it", path)
+				return nil
 			}
 			name := filepath.Join(filepath.Dir(path), fileNamePattern.FindStringSubmatch(entry.Name())[1])
 			if byName[name] == nil {
-				byName[name] = &series{directory: filepath.Dir(path), batches: make(chan []line, 1), nodes: map[int]bool{}}
+				byName[name] = &series{directory: filepath.Dir(path), hasSignLines: filepath.Base(name) == "audit", nodes: map[int]bool{}}
 				all = append(all, byName[name])
 			}
 			byName[name].paths, hasFile = append(byName[name].paths, path), true
@@ -104,21 +116,25 @@ func buildSortKey(path string) string {
 // readFiles sends the lines that concern q, reports the gaps among sign lines, and closes batches.
 func (s *series) readFiles(ctx context.Context, q *query) error {
 	defer close(s.batches)
+	return s.visitFiles(func(path string, scanner *bufio.Scanner) error { return s.readLines(ctx, q, path, scanner) })
+}
+
+func (s *series) visitFiles(visit func(path string, scanner *bufio.Scanner) error) error {
 	for _, path := range s.paths {
 		file, err := os.Open(path)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(s.readLines(ctx, q, path, file), file.Close()); err != nil {
+		scanner := bufio.NewScanner(file)
+		scanner.Buffer(make([]byte, 32<<10), maxLineSize)
+		if err := errors.Join(visit(path, scanner), file.Close()); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	return nil
 }
 
-func (s *series) readLines(ctx context.Context, q *query, path string, file io.Reader) error {
-	scanner := bufio.NewScanner(file)
-	scanner.Buffer(make([]byte, 32<<10), maxLineSize)
+func (s *series) readLines(ctx context.Context, q *query, path string, scanner *bufio.Scanner) error {
 	var batch []line
 	sendBatch := func() {
 		select {
@@ -128,6 +144,10 @@ func (s *series) readLines(ctx context.Context, q *query, path string, file io.R
 		batch = make([]line, 0, batchSize)
 	}
 	for number := 1; ctx.Err() == nil && scanner.Scan(); number++ {
+		isInSegment := s.segmentCount == 1 || min(s.segments.addLine(scanner.Bytes()), s.segmentCount-1) == s.segmentIndex
+		if !isInSegment && s.segmentIndex > 0 {
+			continue
+		}
 		var next line
 		// A power cut can leave NUL bytes, and an editor a byte order mark.
 		text := bytes.Trim(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")), "\x00 \t")
@@ -139,7 +159,7 @@ func (s *series) readLines(ctx context.Context, q *query, path string, file io.R
 			q.reportGap(time.Time{}, time.Time{}, "%s: line %d is not a whole line of an audit log", path, number)
 		default:
 			s.checkSequence(q, &next)
-			if next.Event != eventSkipChanges && (q.KeyID == "" || next.KeyID == q.KeyID) {
+			if isInSegment && next.Event != eventSkipChanges && (q.KeyID == "" || next.KeyID == q.KeyID) {
 				if batch = append(batch, next); len(batch) == batchSize {
 					sendBatch()
 				}
