@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"slices"
 	"time"
 
@@ -51,8 +52,12 @@ func ParseImport(input ImportInput) (*Import, error) {
 	lookup := parsed.buildRequest("")
 	lookup.RequestID, lookup.FindOnly = auth.GeneratedIDPrefix, true
 	switch {
-	case input.Label == input.PrivateKey:
+	case input.Label == input.PrivateKey || parsed.isPrivateKey(input.Label):
 		err = apierror.New(apierror.InvalidArgument, "label is the private key, and members log each label")
+	case parsed.isPrivateKey(hex.EncodeToString(input.Owner)):
+		err = apierror.New(apierror.InvalidArgument, "owner is the private key, and members log each owner")
+	case input.Namespace == input.PrivateKey || parsed.isPrivateKey(input.Namespace):
+		err = apierror.New(apierror.InvalidArgument, "namespace is the private key, and members log each namespace")
 	case !slices.Contains([]OwnerType{"", OwnerEd25519, OwnerP256, OwnerPasskey, OwnerTypeSet}, input.OwnerType):
 		err = apierror.New(apierror.InvalidArgument, "owner_type is unknown, expected %q, %q, %q or %q", OwnerEd25519, OwnerP256, OwnerPasskey, OwnerTypeSet)
 	default:
@@ -63,6 +68,16 @@ func ParseImport(input ImportInput) (*Import, error) {
 		return nil, err
 	}
 	return parsed, nil
+}
+
+// isPrivateKey reports whether text is the imported key, in any form that needs no path.
+func (i *Import) isPrivateKey(text string) bool {
+	other, err := walletsecret.Parse(walletsecret.Export{Scheme: i.scheme, PrivateKey: text})
+	if err != nil {
+		return false
+	}
+	other.Scalar.Erase()
+	return slices.Equal(other.PublicKey, i.secret.PublicKey)
 }
 
 // Erase zeroes the private key. ImportKeys refuses the Import afterwards.

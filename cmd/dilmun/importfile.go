@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json/jsontext"
 	"encoding/json/v2"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
@@ -59,7 +61,8 @@ type importLine struct {
 }
 
 // readImportFile reads JSON Lines. Its error lists the invalid lines, and quotes no value.
-func readImportFile(reader io.Reader) (*importFile, error) {
+// defaultNamespace, if not empty, is that of the lines without one.
+func readImportFile(reader io.Reader, defaultNamespace string) (*importFile, error) {
 	file, firstLines := &importFile{}, map[importName]int{}
 	var pending []importLine
 	var failures []string
@@ -73,6 +76,7 @@ func readImportFile(reader io.Reader) (*importFile, error) {
 		for _, line := range pending {
 			if line.err == nil {
 				file.imports, file.lineNumbers = append(file.imports, line.parsed), append(file.lineNumbers, line.number)
+				line.name.namespace = cmp.Or(line.name.namespace, defaultNamespace, topology.DefaultNamespace)
 				if first := firstLines[line.name]; first == 0 {
 					firstLines[line.name] = line.number
 					continue

@@ -31,7 +31,7 @@ func listValidImportLines() []string {
 }
 
 func TestImportFileKeepsTheNumbersOfItsLines(t *testing.T) {
-	file, err := readImportFile(strings.NewReader(strings.Join(listValidImportLines(), "\n")))
+	file, err := readImportFile(strings.NewReader(strings.Join(listValidImportLines(), "\n")), "")
 	require.NoError(t, err)
 	require.Equal(t, []int{1, 3, 4}, file.lineNumbers)
 }
@@ -42,6 +42,9 @@ func TestInvalidImportLineGetsItsNumberAndCauseWithoutItsSecret(t *testing.T) {
 		"label must be 1 to 128":               formatImportLine(`"path": null`),
 		"label must be":                        formatImportLine(`"label": "a b"`),
 		"label is the private key":             formatImportLine(`"label": "` + importedSecret + `"`),
+		"line 1 has the same scheme":           formatImportLine(`"label": "a", "namespace": "default"`),
+		"label is the private key, and":        formatImportLine(`"label": "0x` + importedSecret + `"`),
+		"owner is the private key":             formatImportLine(`"label": "b", "owner": "` + importedSecret + `"`),
 		"label is not a JSON string":           formatImportLine(`"label": 4.7e3`),
 		`unknown field "onwer"`:                formatImportLine(`"label": "b", "onwer": "00"`),
 		`unknown field ""`:                     formatImportLine(`"` + importedSecret + `": "b"`),
@@ -53,11 +56,11 @@ func TestInvalidImportLineGetsItsNumberAndCauseWithoutItsSecret(t *testing.T) {
 		"scheme is missing or unknown":         fmt.Sprintf(`{"scheme": %q, "private_key": "bip340", "label": "b"}`, importedSecret),
 		"expected one JSON object":             "bip340," + importedSecret + ",b",
 	} {
-		_, err := readImportFile(strings.NewReader(strings.Join(append(listValidImportLines(), line), "\n")))
+		_, err := readImportFile(strings.NewReader(strings.Join(append(listValidImportLines(), line), "\n")), "")
 		require.ErrorContains(t, err, "line 5: "+cause)
 		require.NotContains(t, err.Error(), importedSecret[:8])
 	}
-	_, err := readImportFile(strings.NewReader("\n" + strings.Repeat(importedSecret, 600)))
+	_, err := readImportFile(strings.NewReader("\n"+strings.Repeat(importedSecret, 600)), "")
 	require.ErrorContains(t, err, "line 2 has more than")
 }
 
@@ -66,7 +69,7 @@ func FuzzReadImportFile(f *testing.F) {
 		f.Add(line)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if file, err := readImportFile(strings.NewReader(text)); err != nil {
+		if file, err := readImportFile(strings.NewReader(text), ""); err != nil {
 			require.NotContains(t, err.Error(), importedSecret[:32])
 		} else {
 			require.Len(t, file.imports, len(file.lineNumbers))

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -24,10 +25,10 @@ type keyImportCommand struct {
 
 func (c *keyImportCommand) readFile() (*importFile, error) {
 	if c.File != "-" {
-		return readFileWith(c.File, readImportFile)
+		return readFileWith(c.File, func(reader io.Reader) (*importFile, error) { return readImportFile(reader, c.Namespace) })
 	}
 	return readUntilSignal(func() (*importFile, error) {
-		return readImportFile(transform.NewReader(os.Stdin, inputfile.NewDecoder()))
+		return readImportFile(transform.NewReader(os.Stdin, inputfile.NewDecoder()), c.Namespace)
 	})
 }
 
