@@ -66,9 +66,9 @@ export function checkArgument(isValid: boolean, message: string): asserts isVali
   if (!isValid) throw new DilmunError("invalid_argument", message);
 }
 
-/** Names a value for an error message. Text and objects can hold secrets, so only their type appears. */
+/** Names a value for an error message. Text, objects and large bigints can hold secrets, so only their type appears. */
 export function describeValue(value: unknown): string {
-  if (typeof value === "bigint") return `${value}n`;
+  if (typeof value === "bigint" && BigInt.asIntN(128, value) === value) return `${value}n`;
   if (value == null || typeof value === "number" || typeof value === "boolean") return String(value);
   return typeof value === "object" ? `of type ${value.constructor?.name ?? "Object"}` : `a ${typeof value}`;
 }

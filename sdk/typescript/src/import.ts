@@ -1,6 +1,6 @@
 import { types } from "node:util";
 import { hex } from "@scure/base";
-import { readArray, readBytes, readStrictObject, readString } from "./arguments.js";
+import { listFieldNames, readArray, readBytes, readStrictObject } from "./arguments.js";
 import { REQUEST_LIFETIME_MS } from "./authorization.js";
 import type { Channel } from "./channel.js";
 import {
@@ -18,6 +18,7 @@ import type { OwnerType } from "./owner.js";
 
 /** The largest number of inputs of importKeys. */
 export const MAX_IMPORT_COUNT = 4096;
+const MAX_QUOTED_NAME_LENGTH = 31;
 const TEXT_FIELD_NAMES = ["scheme", "label", "namespace", "path", "passphrase", "ownerType"] as const;
 
 /** An existing private key, as a wallet exports it. */
@@ -43,17 +44,26 @@ export interface ImportInput {
   ownerType?: OwnerType;
 }
 
+/** Is readString, but its error quotes no number. */
+function readSecretString(name: string, value: unknown): string {
+  checkArgument(typeof value === "string", `${name} is of type ${typeof value}, expected a string`);
+  return value;
+}
+
 function formatPrivateKey(value: unknown): string {
   if (Array.isArray(value)) return JSON.stringify(value);
-  return types.isUint8Array(value) ? hex.encode(readBytes("privateKey", value)) : readString("privateKey", value);
+  if (types.isUint8Array(value)) return hex.encode(readBytes("privateKey", value));
+  return readSecretString("privateKey", value);
 }
 
 function readImportInput(input: ImportInput) {
+  const hasLongName = listFieldNames(input).some((name) => name.length > MAX_QUOTED_NAME_LENGTH);
+  checkArgument(!hasLongName, "the input has an unknown field, whose name could be a secret");
   const fields = readStrictObject("the input", input, [...TEXT_FIELD_NAMES, "privateKey", "chainCode", "owner"]);
   // An export that has lost a user's owner must not give a key that signs without one.
   checkArgument(input.owner !== null, "owner is null; omit it, or give it a value");
   checkArgument(input.namespace !== null && input.namespace !== "", "namespace is empty; omit it, or give it a value");
-  for (const name of TEXT_FIELD_NAMES) readString(name, fields[name] ?? "");
+  for (const name of TEXT_FIELD_NAMES) readSecretString(name, fields[name] ?? "");
   const { privateKey, chainCode, owner } = fields;
   return {
     ...fields,

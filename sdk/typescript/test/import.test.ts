@@ -131,6 +131,14 @@ test("a repetition returns the keys, and a bad input is named without its secret
   await assertRefusal(client.sign(keys[0]!.id, new Uint8Array(32)), "permission_denied");
 });
 
+test("an error quotes no secret of the wrong type", async () => {
+  const digits = "1234567890".repeat(7);
+  const fields = [{ privateKey: BigInt(digits) }, { passphrase: 1234567890 }, { [digits]: "a" }];
+  for (const input of [BigInt(digits), ...fields.map((field) => ({ ...inputs[0]!, ...field }))]) {
+    await assertRefusal(client.importKeys([input as ImportInput]), "invalid_argument", /^(?!.*1234567890)/);
+  }
+});
+
 test("imported keys spend on the three chains after a refresh, a catch-up and a repair", async () => {
   await spendOnAllChains();
   await cluster.signalNodes("SIGKILL", [5, 6]);
