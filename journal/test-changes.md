@@ -854,3 +854,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 15f72be1 | The planted bug `repeat-creation` removes the name from the packed table. | The same fault and expected violation. |
 | c8fdb7eb | Ten tests of `./test` run beside the others instead of before them. | Each cluster has the same cores, limits and workload. |
 | 3824757d | `TestAuditQueryNamesWhoSignedWithAKey` uses BIP-340 with the race detector and below 4 cores. | The test was wrong there: the harness repeated a refused ECDSA request, and the query rightly listed both. The plain run keeps ECDSA. |
+| 13dac862 | In `TestQueryJoinsTheLinesOfEachEvent`, nodes 4 to 6 have an `audit.jsonl` too. | The fixture was wrong: a node always writes that file, and its absence is now a gap. No assertion changed. |
