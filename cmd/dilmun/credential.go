@@ -122,17 +122,27 @@ func (c *credentialRevokeCommand) revokeInTopologies(ctx context.Context, sdk *c
 	if refusals != nil {
 		return nil, 0, refusals
 	}
-	for _, confirmation := range confirmations {
-		for _, group := range confirmation.UnconfirmedGroups {
-			if !slices.ContainsFunc(confirmations, func(other *client.Confirmation) bool {
-				return group*seat.Count < len(other.Receipts) && !slices.Contains(other.UnconfirmedGroups, group)
-			}) {
-				return nil, 0, fmt.Errorf("%w\nRepeat the command to complete the order", confirmation.Err)
-			}
-		}
+	if err := checkConfirmations(confirmations); err != nil {
+		return nil, 0, err
 	}
 	reportUnstartedGroups(confirmations[0])
 	return revoked, acceptedCount, nil
+}
+
+// checkConfirmations requires each group to have confirmed one of several documents. Only the first, which is the root's, shows
+// that a group has not started: a former root lacks the later starts.
+func checkConfirmations(confirmations []*client.Confirmation) error {
+	for _, confirmation := range confirmations {
+		for _, group := range confirmation.UnconfirmedGroups {
+			if !slices.ContainsFunc(confirmations, func(other *client.Confirmation) bool {
+				return group*seat.Count < len(other.Receipts) && !slices.Contains(other.UnconfirmedGroups, group) &&
+					(other == confirmations[0] || !slices.Contains(other.UnstartedGroups, group))
+			}) {
+				return fmt.Errorf("%w\nRepeat the command to complete the order", confirmation.Err)
+			}
+		}
+	}
+	return nil
 }
 
 func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) error {
