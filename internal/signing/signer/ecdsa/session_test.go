@@ -30,6 +30,9 @@ func collectReports(t *testing.T, hasTickets bool, editRound func(*signingtest.E
 		if e.AttemptID == attemptID && (e.Kind == wire.KindStallReport || e.Kind == wire.KindReply && e.Status == wire.StatusAborted) {
 			reports[e.From] = e.Payload
 		}
+		if attemptID != 0 && e.From == corruptSeat && (e.Kind == wire.KindProbe || e.Kind == wire.KindProbeReply) {
+			return false // A probe would end its silence.
+		}
 		return e.Kind != wire.KindRound || e.From != corruptSeat || editRound(e)
 	}
 	g.StartRequest(0, g.NewRequest(keyid.ECDSA, 0))
