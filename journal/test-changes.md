@@ -855,3 +855,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | c8fdb7eb | Ten tests of `./test` run beside the others instead of before them. | Each cluster has the same cores, limits and workload. |
 | 3824757d | `TestAuditQueryNamesWhoSignedWithAKey` uses BIP-340 with the race detector and below 4 cores. | The test was wrong there: the harness repeated a refused ECDSA request, and the query rightly listed both. The plain run keeps ECDSA. |
 | 13dac862 | In `TestQueryJoinsTheLinesOfEachEvent`, nodes 4 to 6 have an `audit.jsonl` too. | The fixture was wrong: a node always writes that file, and its absence is now a gap. No assertion changed. |
+| 9139d304 | The corrupt seat of the stall reports' tests also withholds probes during the attempt. | The same assertions. Since 3d4f44d2 its coordinator probes within that time, so it was truly not silent, and the test failed. |
