@@ -58,6 +58,17 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - The lanes' generator can emit a product and a sum in place of each fused multiply-add, which removed the register spills in a trial. Each product then adds one rounding to its column's error bound. Nobody has timed it.
 - The duplicate-label check of an import file ignores the sole namespace of its credential. `audit query` without `--key` reports no group whose files are all missing.
 
+A model's review found these by reading:
+
+- A restarted member without its 3 answers can show `current` while it does not sign. It then waits for "a quorum".
+- A burst beside a steady load of 80% is still shed. One corrupt near member can end every hold of an epoch switch.
+- One credential can take all spare tickets, and idle clients' nonces can keep `issuedCount` above its limit.
+- A restart drops the spooled audit lines of seat orders, and only their net effect is recorded.
+- `fleet submit` of a stale `restore-keys` proposal succeeds without restoring, which the repeated command detects.
+- An import's `OpenMasks` tries only one set of 4 members.
+- An aborted response that is still being encoded after 2 s closes a shared connection.
+- `overload-cells.sh` isolates nodes without a network namespace of its own.
+
 ## Not tried
 
 Wrong clocks on real processes, real power cuts, unreadable blocks, and the limits of 4,096 shards and 255 route steps.
