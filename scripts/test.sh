@@ -12,6 +12,7 @@ other_packages=$(go list ./... | grep -vxF "$(go list "${process_packages[@]}" "
 
 status=0
 go test -timeout 60m "$@" "${cpu_bound_packages[@]}" || status=$?
-go test -timeout 60m -p $((($(nproc) + 3) / 4)) "$@" $other_packages || status=$?
+# The tests of placement take the longest, so they start first.
+go test -timeout 60m -p $((($(nproc) + 3) / 4)) "$@" ./internal/server/placement $other_packages || status=$?
 go test -timeout 90m -p 1 "$@" "${process_packages[@]}" || status=$?
 exit $status
