@@ -32,3 +32,6 @@ group therefore refused one whose signers resumed 0.3 s before the deadline. The
 **A stalled disk looked like a lost member.** Control heartbeats wait for the disk, so a change got `no_quorum` after a stall of 2 s. Counting every connected peer would have delayed
 the true `no_quorum` beside paused members from 1.5 s to 5 s. The transport now sends its own heartbeat every second, and no longer only on idle links. A peer whose transport answers
 while its control plane does not is awaited for up to 10 s. A second model reviewed both rules.
+
+The SDK still gave up after 2 s: a member's answer to its probe counted the stalled peer as lost, and so said that it did not serve. Whether that preceded the end of the stall depended on the phase of the probes.
+`TestChangeWaitsForAFrozenDiskOfTheFourthMember` failed 8 of 30 runs. The answer now counts stalled peers, as the request does, and 30 of 30 passed.

@@ -52,7 +52,7 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - A group of 2.5 million wallets had 51 steps of the control plane above 100 ms on a busy machine, and one of 250,000 had 20.
 - 128 concurrent `RefreshKey` calls can time out.
 - After a `fleet recover`, `erasure_postponed` counted 2,876 deleted keys although none was deleted. They are probably abandoned import slots.
-- `TestChangeWaitsForAFrozenDiskOfTheFourthMember` failed once on busy cores. Two load scenarios miss on other seeds: a slow group's surge with 20 clients in 1 of 16, and 3 signers that alter psi in 1 of 30.
+- Two load scenarios miss on other seeds: a slow group's surge with 20 clients in 1 of 16, and 3 signers that alter psi in 1 of 30.
 - Since 3d4f44d2 a coordinator probes more often. That may be why the busy key's p99.9 rose from 216 to 447 ms, and part of the CPU time that a signature has gained without AVX-512.
 - A profile of BIP-340 without AVX-512, beside 9fe3d9d at the same time, had 5% more samples and no single cause: the audit log, `authorizeKey` and the control plane each took under 1% more.
 - The lanes' generator can emit a product and a sum in place of each fused multiply-add, which removed the register spills in a trial. Each product then adds one rounding to its column's error bound. Nobody has timed it.

@@ -172,6 +172,9 @@ type Counters struct {
 
 // Status is a snapshot of a member. It needs no quorum.
 type Status struct {
+	// StalledPeers are unreachable only because they wait for their disk or CPU. A request waits for them.
+	StalledPeers seat.Set
+
 	// Seats[Config.Seat] describes this member.
 	Seats [seat.Count]SeatStatus
 	// WaitingFor says what blocks this member. It leaves Remedy empty, for the faults of its node.

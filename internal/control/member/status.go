@@ -58,6 +58,7 @@ func (m *Member) buildStatus() Status {
 	}
 	status.IsFull, status.NameLimitRatio = m.state.IsFull(), m.state.GetNameLimitRatio()
 	status.SpareEd25519Keys, status.SpareSecp256k1Keys = m.state.CountFreeSlots(curve.Ed25519), m.state.CountFreeSlots(curve.Secp256k1)
+	status.StalledPeers = m.getStalledPeers()
 	status.Counters.AppliedEpochs += m.vault.AppliedEpochs
 	return status
 }

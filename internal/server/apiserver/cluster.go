@@ -154,7 +154,7 @@ func (s clusterService) Probe(_ context.Context, message *dilmunv1.ProbeRequest)
 		status := s.config.Backend.GetStatus()
 		// The SDKs must keep avoiding a member on the smaller side of a partition.
 		reachable := seat.Full.Filter(func(index seat.Index) bool { return status.Seats[index].State != member.StateUnreachable })
-		response.IsServing = response.IsServing && reachable.GetSize() >= seat.Threshold
+		response.IsServing = response.IsServing && (reachable|status.StalledPeers).GetSize() >= seat.Threshold
 	}
 	return response, nil
 }
