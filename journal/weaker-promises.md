@@ -1,7 +1,7 @@
 # Where the documents promised less, or disagreed
 
 A model listed 15 weaker promises and 11 contradictions in the documents of 6f5d503. Another model checked each against the code and the later documents.
-"Known issue" means a row of the [README](../README.md#known-issues) at the time of that check. A row that is gone has a file `bug-*.md`.
+"Known issue" means a row of the [known issues](../docs/known-issues.md) at the time of that check. A row that is gone has a file `bug-*.md`.
 
 | weaker promise | verdict |
 | --- | --- |

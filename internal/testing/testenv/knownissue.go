@@ -17,11 +17,11 @@ type Reporter interface {
 }
 
 // ExpectFailure runs the assertions of the correct behaviour for an open bug, and fails the test if all of them hold.
-// issue is the bug's title under "Known issues" in README.md. Only failures on the argument of
+// issue is the bug's title in docs/known-issues.md. Only failures on the argument of
 // runAssertions are expected, so a test whose setup fails on t still fails.
 func ExpectFailure(t Reporter, issue string, runAssertions func(t require.TestingT)) {
 	t.Helper()
-	expectFailedAssertion(t, fmt.Sprintf("known issue %q", issue), "ExpectFailure and the entry in README.md", runAssertions)
+	expectFailedAssertion(t, fmt.Sprintf("known issue %q", issue), "ExpectFailure and the entry in docs/known-issues.md", runAssertions)
 }
 
 // ExpectLimit is ExpectFailure for a behaviour that no design with the same quorums can provide.

@@ -12,7 +12,7 @@ func (*recordingReporter) Helper()             {}
 func (*recordingReporter) Logf(string, ...any) {}
 
 func TestExpectFailureFailsOnceTheAssertionsHold(t *testing.T) {
-	for document, expectFailure := range map[string]func(Reporter, string, func(require.TestingT)){"README.md": ExpectFailure, "docs/security.md": ExpectLimit} {
+	for document, expectFailure := range map[string]func(Reporter, string, func(require.TestingT)){"docs/known-issues.md": ExpectFailure, "docs/security.md": ExpectLimit} {
 		var reporter recordingReporter
 		expectFailure(&reporter, "open", func(t require.TestingT) { require.Equal(t, 1, 2) })
 		require.Empty(t, reporter.messages)
