@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -80,28 +79,6 @@ func (c *checker) checkAppliedChanges() {
 			indexes[key] = append(indexes[key], record.LogIndex)
 		}
 		c.require(ruleOnce, len(indexes[key]) <= maxCount, record, "applied at log indexes %v", indexes[key])
-	}
-}
-
-// checkOrders requires that an order succeeds if 4 members of every group vote, and only if 4 of each could have applied it.
-func (c *checker) checkOrders() {
-	for _, e := range c.selectEvents("order") {
-		groups := initialGroupCount
-		if c.growthStart < e.Start {
-			groups = groupCount
-		}
-		hasQuorums, hasOutage := true, false
-		for group := range groups {
-			hasQuorums = hasQuorums && c.canRefresh(group, e.Start-settleTime, e.End)
-			hasOutage = hasOutage || c.lacksQuorum(group, e.Start, e.End)
-		}
-		if strings.HasPrefix(e.Label, "node readmit") || strings.HasPrefix(e.Label, "node declare-intact") {
-			c.require(ruleOrder, e.Observed == "success", e, "an order that needs no quorum failed")
-		} else if e.Observed == "success" && e.Count == 1 { // the members may have applied an earlier attempt
-			c.require(ruleOrder, !hasOutage, e, "succeeded while a group had fewer than 4 proven members")
-		} else if hasQuorums {
-			c.require(ruleOrder, e.Observed == "success", e, "failed while 4 members of every group voted")
-		}
 	}
 }
 

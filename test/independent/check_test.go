@@ -143,8 +143,17 @@ func (f *fixture) addLabelSearch(resultIndex int) {
 	f.addEvent(event{Op: "find_key", Route: routeSDK, Scheme: f.keys[0].Scheme, KeyLabel: "l", Keys: f.keys[resultIndex:][:1]})
 }
 
-func (f *fixture) addOrder(result string) {
-	f.addEvent(event{Op: "order", Label: "fleet push", Count: 1, Observed: result})
+func (f *fixture) addOrder(label, result string) {
+	f.addEvent(event{Op: "order", Label: label, Count: 1, Observed: result})
+}
+
+// addOrderBesideOutage adds an order while 4 members of group are down.
+func (f *fixture) addOrderBesideOutage(group int, label, result string) {
+	for _, node := range listMembers(group)[:quorumSize] {
+		f.addEvent(event{Op: "fault", Label: "kill", Node: node})
+	}
+	f.now += time.Second
+	f.addOrder(label, result)
 }
 
 // addInterval adds an event of node 0 that the next events overlap.
@@ -291,8 +300,16 @@ var plantedViolations = []plantedViolation{
 	{ruleOnce, "two log indexes", func(f *fixture) { f.addChangeRecord("disable_key", "r", 5); f.addChangeRecord("disable_key", "r", 6) }},
 	{ruleOnce, "key created twice", func(f *fixture) { f.addChangeRecord("create_keys", "a", 5); f.addChangeRecord("create_keys", "b", 6) }},
 	{ruleOnce, "key labelled twice", func(f *fixture) { f.addLabelRecords(5, 6, 7) }},
-	{ruleOrder, "success with 3", func(f *fixture) { f.killNodes(4); f.now += time.Second; f.addOrder("success") }},
-	{ruleOrder, "failure with 4", func(f *fixture) { f.killNodes(3); f.addOrder("failure") }},
+	{ruleOrder, "success with 3", func(f *fixture) { f.killNodes(4); f.now += time.Second; f.addOrder("credential add c", "success") }},
+	{ruleOrder, "failure with 4", func(f *fixture) { f.killNodes(3); f.addOrder("credential add c", "failure") }},
+	{ruleOrder, "configuration fails beside another group's outage", func(f *fixture) { f.addOrderBesideOutage(1, "credential add c", "failure") }},
+	{ruleOrder, "revocation succeeds beside another group's outage", func(f *fixture) { f.addOrderBesideOutage(1, "credential revoke c", "success") }},
+	{ruleOrder, "replacement fails beside the root's outage", func(f *fixture) { f.addOrderBesideOutage(0, "node replace 8", "failure") }},
+	{ruleOrder, "replacement succeeds without its group", func(f *fixture) { f.addOrderBesideOutage(1, "node replace 8", "success") }},
+	{ruleOrder, "configuration succeeds without the moved root", func(f *fixture) {
+		f.addOrder("fleet move-root 1", "success")
+		f.addOrderBesideOutage(1, "credential add c", "success")
+	}},
 	{ruleUnproven, "signs", func(f *fixture) { f.addInterval("unproven", time.Second); f.addSignature(0, "") }},
 	{ruleUnproven, "current", func(f *fixture) { f.addInterval("unproven", time.Second); f.addStatus(0, "current") }},
 	{ruleUnproven, "current after declare-intact", func(f *fixture) { f.addInterval("declared_intact", time.Second); f.addStatus(0, "current") }},
@@ -442,12 +459,14 @@ func TestCheckerAcceptsAllowedHistories(t *testing.T) {
 			f.addAttempt("", 2)
 			f.addChangeRecord("disable_key", "r", 5)
 		},
-		"refusal beside 4 inferred outages": func(f *fixture) { f.addInferredOutages(4); f.addRequest("sign", "no_quorum") },
-		"request during an inferred pause":  func(f *fixture) { f.addResumedNodeRequest(time.Second) },
-		"order fails with 3":                func(f *fixture) { f.killNodes(4); f.addOrder("failure") },
-		"refusal during an overload":        func(f *fixture) { f.addInterval("overload", time.Second); f.addRequest("sign", "overloaded") },
+		"refusal beside 4 inferred outages":           func(f *fixture) { f.addInferredOutages(4); f.addRequest("sign", "no_quorum") },
+		"request during an inferred pause":            func(f *fixture) { f.addResumedNodeRequest(time.Second) },
+		"order fails with 3":                          func(f *fixture) { f.killNodes(4); f.addOrder("credential add c", "failure") },
+		"configuration beside another group's outage": func(f *fixture) { f.addOrderBesideOutage(1, "credential add c", "success") },
+		"replacement beside the root's outage":        func(f *fixture) { f.addOrderBesideOutage(0, "node replace 8", "success") },
+		"refusal during an overload":                  func(f *fixture) { f.addInterval("overload", time.Second); f.addRequest("sign", "overloaded") },
 		"newer topology ends the wait": func(f *fixture) {
-			f.addOrder("success")
+			f.addOrder("credential add c", "success")
 			f.addCredentialRefusal(probeMissingRole, "permission_denied", time.Millisecond)
 		},
 		"failed change takes effect later": func(f *fixture) {

@@ -23,7 +23,7 @@ type cluster struct {
 	agents     sync.Map // the running agents, as keys
 
 	// orderMutex serializes operator orders. A group's outage must end without waiting for it,
-	// because an order is repeated until 4 members of every group have applied it.
+	// because a revocation is repeated until 4 members of every group have applied it.
 	orderMutex sync.Mutex
 	approvers  []string // the key files of a quorum, once there are several operators
 

@@ -233,14 +233,14 @@ func (i *injector) replaceAwaitedMembers() {
 			return strings.Contains(i.sendRequest(event{Op: "get_status", Route: routeJSON, Node: rebooted[0]}).remedy, "fleet recover")
 		})
 	})
-	i.repeatOrder(ruleReplace, "fleet recover", i.newOrder(true, "fleet", "recover", "--group", strconv.Itoa(i.group)))
+	i.runOrder(ruleReplace, "fleet", "recover", "--group", strconv.Itoa(i.group))
 	for _, node := range destroyed {
-		i.repeatOrder(ruleReplace, fmt.Sprint("node replace ", node), i.newOrder(true, "node", "replace", strconv.Itoa(node)))
+		i.runOrder(ruleReplace, "node", "replace", strconv.Itoa(node))
 	}
 	i.expectCurrent(rebooted...)
 	signRepeatedly(func() { i.startNodes(destroyed...) })
 	i.expectCurrent(destroyed...)
-	i.repeatOrder(ruleReplace, "fleet resume-erasure", i.newOrder(true, "fleet", "resume-erasure", "--group", strconv.Itoa(i.group)))
+	i.runOrder(ruleReplace, "fleet", "resume-erasure", "--group", strconv.Itoa(i.group))
 	i.createAndRefresh(destroyed[0])
 }
 
