@@ -9,7 +9,7 @@ request signing, key ID decoding, BIP-32 and BIP-341 derivation and shard file r
 A second model, which had written none of the product either, brought it up to the behaviour after release 51e2c67 and added P8 and P9.
 It wrote the rules from the same sources, and read product code only afterwards, to explain findings. A third, which had also written
 none of it, added owner sets, passkeys, recovery, several operators, the CA, the agent and fleets on other machines in the same way. A fourth brought it up to the behaviour
-after release 5de5922; it read product code only to explain findings, and other tests to [review their changes](test-changes.md). This is a model-written
+after release 5de5922; it read product code only to explain findings, and other tests to [review their changes](test-changes.md). A fifth, which had written none of the product, added the orders of format 5, `fleet recover`, imports, namespaces and session keys in the same way. This is a model-written
 check, and no audit.
 
 ## What the documents promise
@@ -27,7 +27,7 @@ check, and no audit.
 | api | A new label for an earlier request ID labels that key. The creation of a deleted key fails, and no address is derived for it. An empty label is refused, and so is a `SetOwner` that drops a recovery owner without its flag. | yes |
 | operations | A revocation by one operator and a waiting order both take effect. | yes |
 | operations | 4 or more members that started with empty directories recover when the directories are put back. | yes |
-| operations | An order succeeds once 4 members of every group have applied it, and repeating a failed one completes it. A revoked credential signs nothing afterwards. | yes |
+| operations | An order needs the groups in the table of orders, and repeating a failed one completes it. A revoked credential signs nothing afterwards. | yes |
 | operations, api | After groups are added, request IDs keep their keys, and clients with an old profile get keys in the new groups. | yes, but not the evenness |
 | api | A label names one key for every credential. Another owner is a `conflict`, and an unused label `key_not_found`. | yes |
 | api | Each error of a change has an `outcome`. A rejection covers every copy whose expiry is not later. | yes |
@@ -41,7 +41,12 @@ check, and no audit.
 | operations | The operators and the CA are replaced without downtime. Old profiles and wiped nodes follow, also past moved checkpoints. `retire-ca` is refused while a node has an old certificate. | yes |
 | operations | `declare-lost` refuses a running node, and the peers refuse a lost one until `readmit`. | yes |
 | agent | The agent returns verified signatures and confirmed records, with the errors, outcomes and request IDs of the SDK. | yes, under every rule; with the socket's mode and `/readyz` after a revocation; not its restart or `BuildStatement` |
-| api, operations | `adopt-state`, `import-keys`, `replace --force` and `--withdraw`, `set-address`, `configure`, `renew`, conflicting operator directories, fairness among credentials, connection limits, upgrades | no |
+| operations | The root moves while it is down, and its members follow when they return. One order replaces several nodes. | yes; not a root that returns with a later version |
+| runbook | `fleet recover` loses no change beside 3 silent members, which return without an order. It suspends pending delays, and ends them only if a log is lost. | yes |
+| wallets, security | An import keeps the public key and chain code, can be repeated, and is a `conflict` for another private key. | yes, through the Go SDK; not that no server learns the key |
+| api | A label is unique within a namespace. A limited credential signs with, reads, changes, finds and lists no key of another. | yes |
+| api | A session key only signs, with one key, until its expiry, `RevokeSessions`, `SetOwner` or `fleet recover`. | yes; not the end by a completed recovery |
+| api, operations | `fleet recover --from-snapshots` and `--member-key`, `restore-keys`, `replace --force` and `--withdraw`, `set-address`, `configure`, `renew`, conflicting operator directories, fairness among credentials, connection limits, upgrades | no |
 
 ## Promises and rules
 
@@ -62,7 +67,9 @@ A member counts as current from its own status report until the next fault or an
 | P8 creation | A request ID and a label each return the same keys, whichever came first: concurrently, over any route and node, with a new client from the first topology, and before and after a group is added. A label also does so for another credential. Another count or owner is a `conflict`. No slot or public key is assigned twice. The key ID is bound to the public key. |
 | P8 final error | No copy of a rejected request succeeds, before or after, though it is resent to all 7 members once the key's state would allow it. No audit log has a line for it, and it explains no later state. |
 | P8 applied once | All audit logs have one log index for a request's change of a key, and one for the key's creation. A later label adds one. |
-| P8 order | A first attempt never succeeds while a group has fewer than 4 proven members running. No attempt fails while 4 members of every group vote. Repetitions succeed within 60 s. `readmit` and `declare-intact` never fail. |
+| P8 order | A first attempt never succeeds while a group that the order needs has fewer than 4 proven members running. No attempt fails while 4 members of each such group vote. Repetitions succeed within 60 s. `readmit` and `declare-intact` never fail. |
+| import, namespace | An import is a creation under all its rules, and returns the importer's public key. Derived signatures verify under the importer's chain code. Each key is in the namespace of its request, and a limited credential's list has exactly that namespace. |
+| session key | It never signs after its expiry, or after an acknowledged end of sessions that began after its certificate was made. It is refused only if one of these may have happened. |
 | P9 overload | During an overload the only refusal is `overloaded`, within 2 s. From 2 s after it, the P6 rule applies again. |
 | placement | One of 60 keys that new clients with the first topology create is in the added group. |
 | key state, owner | Each is a register. Every signature, change, refusal and confirmed read must be explained by a write that no acknowledged write has superseded. A change without a definite answer may take effect at any later time. A repeated request ID is no new write. From a false `declare-intact` until 2 s after the informed members have started, this rule and P2 skip that member's signatures and its group's denials of `Sign`. |
@@ -90,7 +97,7 @@ concurrent requests with mismatched signatures, and a valid one while they wait.
 Every 20 s the operators take one step: the first migrates to 2 of 3, and the others replace an operator, try an order with one approval, replace
 and retire the CA, or move the checkpoints. In each group 4 keys start a recovery of 5 minutes, of which one completes.
 
-The seed shuffles 26 scenarios, and each group starts at another third of them. After a fifth of the duration the third group is
+The seed shuffles 29 scenarios, and each group starts at another third of them. After a fifth of the duration the third group is
 added under load, and one group is overloaded.
 
 | fault | scenarios |
@@ -100,9 +107,9 @@ added under load, and one group is overloaded.
 | change of quorum | 3 members miss a disable, an enable, a handover and a creation, and return as 3 others leave; by kill and by pause |
 | disk | 3 wiped; 3 wiped of exactly 4 that acknowledged a key; 3 data directories rolled back; 4 to 7 started with empty directories, which are then put back |
 | restore | 1 to 3 whole nodes, from before a refresh; 3 of exactly 4 that acknowledged changes, started beside the 3 that missed them while the fourth is down, with or without their witnesses; 1 such member, with a false `declare-intact` |
-| reboot | 3; all 7, of which 6 return first; one while 3 are down, with `declare-intact`; 4 to 6, while the others are destroyed and then replaced |
+| reboot | 3; all 7, of which 6 return first; one while 3 are down, with `declare-intact`; 4 to 6, while the others are destroyed and then replaced; 4 to 6 with `fleet recover`, while 1 to 3 of exactly 4 acknowledgers are silent |
 | overload | 720 closed-loop callers of ECDSA for 4 s, with 7 members and with 4 |
-| operator | expiry of 1, 4 or 7, or `declare-lost`, and `readmit`; 1 to 3 destroyed and replaced; a rolling restart with `drain` |
+| operator | expiry of 1, 4 or 7, or `declare-lost`, and `readmit`; 1 to 3 destroyed and replaced, one by one or in one order; 4 stopped, with a move of the root; a rolling restart with `drain` |
 
 A goroutine records each time that it wakes 20 ms late. A late answer is inconclusive only if those stalls
 cover the excess, and a refusal only if they total 500 ms. Inconclusive findings are printed and fail the run

@@ -38,6 +38,9 @@ const (
 	ruleKeyState      = "key state"
 	ruleOwner         = "owner"
 	ruleOwnerRecovery = "owner recovery"
+	ruleSession       = "session key"
+	ruleImport        = "import"
+	ruleNamespace     = "namespace"
 	ruleOperators     = "operators"
 	ruleCA            = "CA replacement"
 	ruleDeletion      = "deletion"
@@ -152,7 +155,7 @@ func (c *checker) selectSuccesses(op string) []event {
 func listCreationNames(e event) []string {
 	names := []string{fmt.Sprintln("request ID", e.Credential, e.RequestID)}
 	if e.KeyLabel != "" {
-		return append([]string{fmt.Sprintln("label", e.Scheme, e.KeyLabel)}, names...)
+		return append([]string{fmt.Sprintln("label", e.Namespace, e.Scheme, e.KeyLabel)}, names...)
 	}
 	return names
 }
@@ -162,6 +165,12 @@ func (c *checker) checkCreations() {
 	isTaken := map[string]bool{}
 	for _, e := range c.selectSuccesses("create_keys") {
 		c.require(ruleCreation, len(e.Keys) == e.Count, e, "%d keys for count %d", len(e.Keys), e.Count)
+		for _, key := range e.Keys {
+			c.require(ruleNamespace, key.Namespace == e.Namespace, e, "%s is in namespace %q, expected %q", key.KeyID, key.Namespace, e.Namespace)
+			if e.Import != nil {
+				c.require(ruleImport, bytes.Equal(key.PublicKey, e.Import.PublicKey), e, "%s has another public key than the imported one", key.KeyID)
+			}
+		}
 		isRepetition := false
 		for _, name := range listCreationNames(e) {
 			first, isKnown := firstByName[name]

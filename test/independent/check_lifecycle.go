@@ -45,6 +45,7 @@ func (r register) hasCandidate(e event, predicate func(*write) bool) bool {
 
 type keyModel struct {
 	state, owner, recovery register
+	sessionEnds            register
 	confirmedReads         []event
 	byRequestID            map[string]*write
 	deletedAt              time.Duration // the end of the first answer that reported the deletion as final
@@ -69,6 +70,9 @@ func (m *keyModel) addAttempt(e event) {
 		if e.Op == "set_owner" || e.Op == "create_keys" {
 			m.owner = append(m.owner, w)
 		}
+		if e.Op == "set_owner" || e.Op == "revoke_sessions" {
+			m.sessionEnds = append(m.sessionEnds, w)
+		}
 	}
 	if e.Code == "" && e.End < w.end {
 		w.end = e.End
@@ -79,7 +83,7 @@ func (m *keyModel) addAttempt(e event) {
 }
 
 func isKeyChange(op string) bool {
-	return op != "create_keys" && (stateAfterOperation[op] != "" || slices.Contains(recoveryOperations, op))
+	return op != "create_keys" && (stateAfterOperation[op] != "" || op == "revoke_sessions" || slices.Contains(recoveryOperations, op))
 }
 
 func (c *checker) checkLifecycles() {
@@ -113,11 +117,14 @@ func (c *checker) checkLifecycles() {
 			model.addAborts(scenario)
 		}
 		c.addCompletions(model)
+		c.addRecoveryOrders(model, getShardID(keyID).group)
 	}
 	for _, e := range requests {
 		// The copy of a rejected request gets the first one's code, whatever the key's present state.
 		if c.mayMissChanges(e) {
 			c.noteCounts["key state and owner not checked: Sign after a false declare-intact"]++
+		} else if !e.IsRetryable && e.Session != nil {
+			c.checkSessionAnswer(models[e.KeyID], e)
 		} else if !e.IsRetryable && (e.Label != probeRejectedCopy || e.Code == "") {
 			c.checkKeyAnswer(models[e.KeyID], e)
 		}
@@ -157,16 +164,27 @@ func (c *checker) checkUnconfirmedRecord(m *keyModel, e event) {
 	c.require(ruleOwner, hasOwner, e, "the owner was never set")
 }
 
-// isTickDue reports whether the group must have logged a tick between dueTime and the start of e.
+// isTickDue reports whether the group must have logged a tick between dueTime and the start of e, with no delay suspended.
 func (c *checker) isTickDue(e event, dueTime time.Duration) bool {
-	return e.Start >= dueTime+deletionGrace && c.canRefresh(getShardID(e.KeyID).group, e.Start-deletionGrace, e.Start)
+	group, since := getShardID(e.KeyID).group, e.Start-deletionGrace
+	return since >= dueTime && c.canRefresh(group, since, e.Start) && !c.suspensions[group].overlapsRange(since, e.Start)
 }
 
-// checkZeroShares requires that a share is 0 only if the delay of a deletion of its key has passed.
+// checkZeroShares requires that a share is 0 only if the delay of a deletion of its key has passed, or in an import's slot without a key.
 func (c *checker) checkZeroShares() {
 	deletions := c.selectEvents("schedule_deletion")
+	importedSlots := map[shardID][]int{}
+	for _, e := range c.selectSuccesses("create_keys") {
+		if e.Import != nil && len(e.Keys) == 1 {
+			id := e.Keys[0].KeyID
+			importedSlots[getShardID(id)] = append(importedSlots[getShardID(id)], getSlot(id))
+		}
+	}
 	for _, e := range c.selectEvents("inspect_disks") {
 		for _, slot := range slices.Compact(slices.Sorted(slices.Values(e.ZeroSlots))) {
+			if slots, servesImports := importedSlots[getShardID(e.KeyID)]; servesImports && !slices.Contains(slots, slot) {
+				continue
+			}
 			mayBeDeleted := slices.ContainsFunc(deletions, func(deletion event) bool {
 				return deletion.Start+deletion.Delay <= e.End && deletion.Outcome != outcomeRejected &&
 					getShardID(deletion.KeyID) == getShardID(e.KeyID) && getSlot(deletion.KeyID) == slot
@@ -195,7 +213,7 @@ func (c *checker) checkKeyAnswer(m *keyModel, e event) {
 	mayHaveRecovery := func(isPending bool) bool {
 		return m.recovery.hasCandidate(e, func(w *write) bool { return (w.pendingOwner != nil) == isPending })
 	}
-	needsOwner := e.Op == "sign" || slices.Contains(recoveryOperations, e.Op)
+	needsOwner := e.Op == "sign" || e.Op == "revoke_sessions" || slices.Contains(recoveryOperations, e.Op)
 	earlier := m.byRequestID[e.RequestID]
 	isRepetition := isKeyChange(e.Op) && earlier != nil && earlier.start < e.Start
 

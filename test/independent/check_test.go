@@ -156,6 +156,12 @@ func (f *fixture) addOrderBesideOutage(group int, label, result string) {
 	f.addOrder(label, result)
 }
 
+// issueSession returns a session of one second.
+func (f *fixture) issueSession() *sessionRecord {
+	f.now += time.Millisecond
+	return &sessionRecord{IssueStart: f.now, IssueEnd: f.now, ExpiresAt: f.now + time.Second}
+}
+
 // addInterval adds an event of node 0 that the next events overlap.
 func (f *fixture) addInterval(op string, duration time.Duration) {
 	f.addEvent(event{Op: op}).End += duration
@@ -309,6 +315,28 @@ var plantedViolations = []plantedViolation{
 	{ruleOrder, "configuration succeeds without the moved root", func(f *fixture) {
 		f.addOrder("fleet move-root 1", "success")
 		f.addOrderBesideOutage(1, "credential add c", "success")
+	}},
+	{ruleNamespace, "key of another namespace", func(f *fixture) { f.addCreation("0", f.keys[0]).Namespace = tenantNamespace }},
+	{ruleImport, "another public key", func(f *fixture) { f.addCreation("0", f.keys[0]).Import = newImportRecord("ed25519") }},
+	{ruleSession, "signs after its expiry", func(f *fixture) {
+		session := f.issueSession()
+		f.now += 2 * time.Second
+		f.addSignature(0, "").Session = session
+	}},
+	{ruleSession, "signs after a revocation", func(f *fixture) {
+		session := f.issueSession()
+		f.addRequest("revoke_sessions", "")
+		f.addSignature(0, "").Session = session
+	}},
+	{ruleSession, "signs after a recovery order", func(f *fixture) {
+		session := f.issueSession()
+		f.addOrder("fleet recover --group 0", "success")
+		f.addSignature(0, "").Session = session
+	}},
+	{ruleSession, "refused although issued after the revocation", func(f *fixture) {
+		f.addRequest("revoke_sessions", "")
+		session := f.issueSession()
+		f.addRequest("sign", "permission_denied").Session = session
 	}},
 	{ruleUnproven, "signs", func(f *fixture) { f.addInterval("unproven", time.Second); f.addSignature(0, "") }},
 	{ruleUnproven, "current", func(f *fixture) { f.addInterval("unproven", time.Second); f.addStatus(0, "current") }},
@@ -464,7 +492,13 @@ func TestCheckerAcceptsAllowedHistories(t *testing.T) {
 		"order fails with 3":                          func(f *fixture) { f.killNodes(4); f.addOrder("credential add c", "failure") },
 		"configuration beside another group's outage": func(f *fixture) { f.addOrderBesideOutage(1, "credential add c", "success") },
 		"replacement beside the root's outage":        func(f *fixture) { f.addOrderBesideOutage(0, "node replace 8", "success") },
-		"refusal during an overload":                  func(f *fixture) { f.addInterval("overload", time.Second); f.addRequest("sign", "overloaded") },
+		"session until its revocation": func(f *fixture) {
+			session := f.issueSession()
+			f.addSignature(0, "").Session = session
+			f.addRequest("revoke_sessions", "")
+			f.addRequest("sign", "permission_denied").Session = session
+		},
+		"refusal during an overload": func(f *fixture) { f.addInterval("overload", time.Second); f.addRequest("sign", "overloaded") },
 		"newer topology ends the wait": func(f *fixture) {
 			f.addOrder("credential add c", "success")
 			f.addCredentialRefusal(probeMissingRole, "permission_denied", time.Millisecond)

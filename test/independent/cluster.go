@@ -26,6 +26,7 @@ type cluster struct {
 	// because a revocation is repeated until 4 members of every group have applied it.
 	orderMutex sync.Mutex
 	approvers  []string // the key files of a quorum, once there are several operators
+	rootGroup  int
 
 	stateMutex sync.Mutex
 	isRunning  [nodeCount]bool

@@ -36,7 +36,7 @@ var methodNames = map[string]string{
 	"refresh_key": "KeyService/RefreshKey", "disable_key": "KeyService/DisableKey", "enable_key": "KeyService/EnableKey",
 	"schedule_deletion": "KeyService/ScheduleDeletion", "cancel_deletion": "KeyService/CancelDeletion",
 	"set_owner": "KeyService/SetOwner", "find_key": "KeyService/CreateKeys", "get_status": "ClusterService/GetStatus",
-	"start_recovery": "KeyService/StartRecovery", "cancel_recovery": "KeyService/CancelRecovery",
+	"start_recovery": "KeyService/StartRecovery", "cancel_recovery": "KeyService/CancelRecovery", "revoke_sessions": "KeyService/RevokeSessions",
 }
 
 func newJSONClient(directory string, isExternal bool) (j *jsonClient, err error) {
@@ -137,6 +137,7 @@ func (j *jsonClient) buildBody(e *event, identity *credential, owner *ownerKey) 
 	if e.Label == probeEmptyLabel {
 		body["label"] = ""
 	}
+	addField(e.Namespace != "", "namespace", e.Namespace, "namespace", e.Namespace)
 	addField(e.Op == "find_key", "find_only", true, "findOnly", true)
 	addField(e.NewOwner != nil, "owner", hex.EncodeToString(e.NewOwner), "owner", e.NewOwner)
 	addField(e.NewOwner != nil, "owner_type", getOwnerType(e.NewOwner), "ownerType", getOwnerType(e.NewOwner))

@@ -139,6 +139,12 @@ func newWorkload(c *cluster) (w *workload, err error) {
 	if w.creator, err = w.addCredential("creator", "create,read"); err != nil {
 		return nil, err
 	}
+	if w.importer, err = w.addCredential("importer", "import,read"); err != nil {
+		return nil, err
+	}
+	if w.tenant, err = w.addCredential("tenant", "create,sign,read,operate", "--namespace", tenantNamespace); err != nil {
+		return nil, err
+	}
 	if err := w.writeOldProfile(); err != nil {
 		return nil, err
 	}
@@ -192,6 +198,7 @@ func (w *workload) runPhases(o options) {
 		startClient(func(random *rand.Rand) { w.runCreation(ctx, random, group) })
 		startClient(func(random *rand.Rand) { w.runRefreshes(ctx, random) })
 		startClient(func(random *rand.Rand) { w.runDeletion(ctx, random, group) })
+		startClient(func(random *rand.Rand) { w.runSessions(ctx, random, group) })
 		for range 4 {
 			startClient(func(random *rand.Rand) { w.runLifecycle(ctx, random, group) })
 		}
@@ -207,6 +214,8 @@ func (w *workload) runPhases(o options) {
 	startClient(func(random *rand.Rand) { w.runRevocation(ctx, random) })
 	startClient(func(random *rand.Rand) { w.runLabels(ctx, random) })
 	startClient(func(random *rand.Rand) { w.runOwnerProbes(ctx, random) })
+	startClient(func(random *rand.Rand) { w.runImports(ctx, random) })
+	startClient(func(random *rand.Rand) { w.runNamespaces(ctx, random) })
 	if !w.isExternal {
 		startClient(func(random *rand.Rand) { w.runOperatorChanges(ctx, random) })
 	}
@@ -234,6 +243,8 @@ func (w *workload) runPhases(o options) {
 	if isHealthy {
 		log.Printf("signing with all %d keys", len(w.copyKeys()))
 		w.repeatAllCreations(newRandom())
+		finalImport := w.newImportRequest(newRandom())
+		w.expectWithin(ruleImport, "an import succeeds while all members run", 30*time.Second, func() bool { return w.importKey(finalImport) })
 		w.signWithAllKeys(newRandom())
 		w.exceedWaitLimit(newRandom())
 	}

@@ -263,3 +263,40 @@ func (w *workload) moveCheckpoints() {
 	defer w.orderMutex.Unlock()
 	w.runOrder(ruleOrder, "fleet", "checkpoint")
 }
+
+// moveRoot stops 4 members. If their group is the root, a credential must be added after a move to the next group. The
+// stopped members then return with the former root's log, and a later order must reach them.
+func (i *injector) moveRoot() {
+	i.orderMutex.Lock()
+	defer i.orderMutex.Unlock()
+	stopped := i.members[:quorumSize]
+	i.killNodes(stopped...)
+	if i.rootGroup == i.group {
+		i.rootGroup = (i.group + 1) % (i.api.getNodeCount() / groupSize)
+		i.runOrder(ruleOrder, "fleet", "move-root", strconv.Itoa(i.rootGroup))
+	}
+	id := fmt.Sprintf("outage-%d-%d", i.group, i.runCount)
+	directory := filepath.Join(i.directory, "credential-"+id)
+	isAdded := i.runOrder(ruleOrder, "credential", "add", id, "--role", "sign", "--out", directory)
+	i.startNodes(stopped...)
+	if !i.expectCurrent(i.members...) || !isAdded {
+		return
+	}
+	identity, err := loadCredential(filepath.Join(directory, "profile.json"))
+	if i.requireSuccess(err); err != nil {
+		return
+	}
+	defer identity.closeClients()
+	random := rand.New(rand.NewPCG(i.random.Uint64(), 0))
+	key := i.createAndRefresh(stopped[0])
+	i.sendRequestAs(identity, newSignRequest(random, key, 0))
+	i.revokeCredential(id, "credential", "revoke", id)
+	i.sendRequestAs(identity, newSignRequest(random, key, 0))
+}
+
+// revokeCredential runs the order in arguments, and records the revocation. The caller holds orderMutex.
+func (c *cluster) revokeCredential(id string, arguments ...string) {
+	if start := getTime(); c.runOrder(ruleOrder, arguments...) {
+		c.addEvent(event{Op: "revoke_credential", Credential: id, Start: start})
+	}
+}

@@ -114,11 +114,13 @@ type ownerKey struct {
 	privateKey crypto.Signer
 	publicKey  []byte // in the encoding of an owner
 	path       string
+	// certificate makes the key a session key.
+	certificate []byte
 }
 
 func newOwnerKey(directory string, index int, ownerType string) (*ownerKey, error) {
 	publicKey, privateKey, _ := ed25519.GenerateKey(rand.Reader) // rand.Reader never fails
-	owner := &ownerKey{privateKey, publicKey, filepath.Join(directory, fmt.Sprintf("owner-%d.key", index))}
+	owner := &ownerKey{privateKey, publicKey, filepath.Join(directory, fmt.Sprintf("owner-%d.key", index)), nil}
 	if ownerType != ownerEd25519 {
 		p256Key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 		point, err := p256Key.PublicKey.Bytes()
@@ -142,9 +144,9 @@ func (o *ownerKey) signStatement(statement []byte, probe string) []byte {
 	switch getOwnerType(o.publicKey) {
 	case ownerEd25519:
 		signature, _ := o.privateKey.Sign(nil, statement, crypto.Hash(0))
-		return signature
+		return slices.Concat(o.certificate, signature)
 	case ownerP256:
-		return o.signP256(statement)
+		return slices.Concat(o.certificate, o.signP256(statement))
 	}
 	return o.buildAssertion(statement, probe)
 }
@@ -182,6 +184,10 @@ func (o *ownerKey) buildAssertion(statement []byte, probe string) []byte {
 func (o *ownerKey) getSigner() crypto.Signer {
 	if o == nil {
 		return nil
+	}
+	if o.certificate != nil {
+		signer, _ := client.NewSessionSigner(o.certificate, o.privateKey) // without it the request is refused, which is a finding
+		return signer
 	}
 	if getOwnerType(o.publicKey) != ownerPasskey {
 		return o.privateKey

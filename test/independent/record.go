@@ -54,6 +54,7 @@ type keyRecord struct {
 	PendingOwner []byte `json:"pendingOwner,omitempty"`
 	RecoverAtMs  int64  `json:"recoverAtMs,string,omitempty"`
 	ChainCode    []byte `json:"chainCode,omitempty"`
+	Namespace    string `json:"namespace,omitempty"`
 	HasOddY      bool   `json:"hasOddY,omitempty"`
 }
 
@@ -67,28 +68,31 @@ type event struct {
 	Group int           `json:"group,omitempty"`
 	Label string        `json:"label,omitempty"` // the scenario, fault action, probe or final phase
 
-	Credential   string        `json:"credential,omitempty"`
-	RequestID    string        `json:"request_id,omitempty"`
-	KeyID        string        `json:"key_id,omitempty"`
-	Scheme       string        `json:"scheme,omitempty"`
-	Count        int           `json:"count,omitempty"`
-	IsPlaced     bool          `json:"is_placed,omitempty"` // the creation names no group
-	HomeGroup    *int          `json:"home_group,omitempty"`
-	KeyLabel     string        `json:"key_label,omitempty"`
-	Message      []byte        `json:"message,omitempty"`
-	Path         []uint32      `json:"path,omitempty"`
-	Taproot      bool          `json:"taproot,omitempty"`
-	MerkleRoot   []byte        `json:"merkle_root,omitempty"`
-	SigningOwner []byte        `json:"signing_owner,omitempty"` // the owner key that signed the request
-	NewOwner     []byte        `json:"new_owner,omitempty"`
-	newOwners    []*ownerKey   // the keys of the elements of NewOwner
-	lifetime     time.Duration // replaces the default time until a JSON request expires
-	timeout      time.Duration // replaces the default timeout of a JSON request
-	Delay        time.Duration `json:"delay_ns,omitempty"`
-	ExpiresAtMs  int64         `json:"expires_at_ms,omitempty"` // known only if this program built the statement
-	IsBatched    bool          `json:"is_batched,omitempty"`
-	omitsRemoval bool          // a SetOwner has no remove_recovery_owner
-	ExpectedCode string        `json:"expected_code,omitempty"` // set if the request is invalid on purpose
+	Credential   string         `json:"credential,omitempty"`
+	RequestID    string         `json:"request_id,omitempty"`
+	KeyID        string         `json:"key_id,omitempty"`
+	Scheme       string         `json:"scheme,omitempty"`
+	Count        int            `json:"count,omitempty"`
+	IsPlaced     bool           `json:"is_placed,omitempty"` // the creation names no group
+	HomeGroup    *int           `json:"home_group,omitempty"`
+	KeyLabel     string         `json:"key_label,omitempty"`
+	Namespace    string         `json:"namespace,omitempty"`
+	Import       *importRecord  `json:"import,omitempty"`
+	Session      *sessionRecord `json:"session,omitempty"` // signs in place of SigningOwner
+	Message      []byte         `json:"message,omitempty"`
+	Path         []uint32       `json:"path,omitempty"`
+	Taproot      bool           `json:"taproot,omitempty"`
+	MerkleRoot   []byte         `json:"merkle_root,omitempty"`
+	SigningOwner []byte         `json:"signing_owner,omitempty"` // the owner key that signed the request
+	NewOwner     []byte         `json:"new_owner,omitempty"`
+	newOwners    []*ownerKey    // the keys of the elements of NewOwner
+	lifetime     time.Duration  // replaces the default time until a JSON request expires
+	timeout      time.Duration  // replaces the default timeout of a JSON request
+	Delay        time.Duration  `json:"delay_ns,omitempty"`
+	ExpiresAtMs  int64          `json:"expires_at_ms,omitempty"` // known only if this program built the statement
+	IsBatched    bool           `json:"is_batched,omitempty"`
+	omitsRemoval bool           // a SetOwner has no remove_recovery_owner
+	ExpectedCode string         `json:"expected_code,omitempty"` // set if the request is invalid on purpose
 
 	Code        string      `json:"code,omitempty"`
 	Status      string      `json:"status,omitempty"`

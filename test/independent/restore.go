@@ -88,7 +88,7 @@ func (i *injector) replaceUnlessCurrent(nodes []int) {
 	})
 	i.killNodes(remaining...)
 	for _, node := range remaining {
-		i.replaceNode(node)
+		i.replaceNodes(node)
 	}
 }
 
@@ -264,4 +264,26 @@ func (i *injector) startWithEmptyDirectories() {
 		i.addFault("change_disk", node, start)
 	}
 	i.startNodes(targets...)
+}
+
+// recoverWithoutSilentMembers cuts the power of all members after 4 have acknowledged changes. Of those 4, up to 3 stay down
+// during the recovery order. No change may be lost, and the silent members must return without another order.
+func (i *injector) recoverWithoutSilentMembers() {
+	i.orderMutex.Lock()
+	defer i.orderMutex.Unlock()
+	count := groupSize - 1 - i.random.IntN(3)
+	named, silent := i.members[:count], i.members[count:]
+	signRepeatedly := i.changeKeysAfter(func() { i.killNodes(i.members[:3]...) })
+	key := i.createAndRefresh(i.members[6])
+	i.killNodes(i.members[3:]...)
+	i.rebootMachines(i.members...)
+	i.startUnproven(named, func() { i.sleepBetween(2, 3) })
+	signRepeatedly(func() { i.runOrder(ruleRecovery, "fleet", "recover", "--group", strconv.Itoa(i.group)) })
+	i.expectCurrent(named...)
+	i.expectWithin(ruleRecovery, "a refresh succeeds after fleet recover", 15*time.Second, func() bool {
+		return i.sendRequest(event{Op: "refresh_key", Route: routeJSON, Node: named[0], KeyID: key.KeyID}).Code == ""
+	})
+	signRepeatedly(func() { i.startNodes(silent...) })
+	i.expectCurrent(silent...)
+	i.createAndRefresh(silent[0])
 }

@@ -87,6 +87,9 @@ func (s *sender) sendRequest(e event) event { return s.sendRequestAs(s.admin, e)
 func (s *sender) sendRequestAs(identity *credential, e event) event {
 	e.Credential, e.Node = identity.id, e.Node%s.api.getNodeCount()
 	owner := s.findOwner(e.SigningOwner)
+	if e.Session != nil {
+		owner = e.Session.signer
+	}
 	e.newOwners = nil
 	hasPasskey := getOwnerType(e.SigningOwner) == ownerPasskey
 	for _, element := range decodeOwner(e.NewOwner).listElements() {
@@ -191,7 +194,7 @@ func copySDKSignature(e *event, signature *client.Signature, err error) {
 }
 
 func convertSDKKey(key client.Key) keyRecord {
-	record := keyRecord{KeyID: key.ID, Scheme: key.Scheme.String(), PublicKey: key.PublicKey, Epoch: key.Epoch, State: string(key.State), Owner: key.Owner}
+	record := keyRecord{KeyID: key.ID, Scheme: key.Scheme.String(), PublicKey: key.PublicKey, Epoch: key.Epoch, State: string(key.State), Owner: key.Owner, Namespace: key.Namespace}
 	if !key.DeleteAt.IsZero() {
 		record.DeleteAtMs = key.DeleteAt.UnixMilli()
 	}
@@ -210,11 +213,18 @@ func callSDK(e *event, sdk *client.Client, owner *ownerKey) {
 	for _, newOwner := range e.newOwners {
 		newSigners = append(newSigners, newOwner.getSigner())
 	}
+	if e.Namespace != "" {
+		sdk = sdk.WithNamespace(e.Namespace)
+	}
 	switch e.Op {
 	case "sign":
 		signature, err := sdk.Sign(ctx, e.KeyID, e.Message, buildSignOptions(e, owner))
 		copySDKSignature(e, signature, err)
 	case "create_keys":
+		if e.Import != nil {
+			key, err = callImport(e, sdk, scheme)
+			break
+		}
 		var keys []client.Key
 		options := client.CreateOptions{RequestID: e.RequestID, Label: e.KeyLabel, Owner: e.NewOwner, OwnerType: client.OwnerType(getOwnerType(e.NewOwner))}
 		if !e.IsPlaced {
@@ -251,10 +261,15 @@ func callSDK(e *event, sdk *client.Client, owner *ownerKey) {
 		key, err = sdk.StartRecovery(ctx, e.KeyID, owner.getSigner(), newSigners...)
 	case "cancel_recovery":
 		key, err = sdk.CancelRecovery(ctx, e.KeyID, owner.getSigner())
+	case "revoke_sessions":
+		key, err = sdk.RevokeSessions(ctx, e.KeyID, owner.getSigner())
 	}
 	copySDKError(e, err)
 	if key != nil {
 		e.Keys, e.IsConfirmed = []keyRecord{convertSDKKey(*key)}, key.IsConfirmed
+		if e.Import != nil { // derived signatures and the records in JSON must then agree with it
+			e.Keys[0].ChainCode = e.Import.ChainCode
+		}
 	}
 }
 
@@ -292,6 +307,7 @@ func (s *sender) callCLI(e *event, identity *credential, owner *ownerKey) {
 	}
 	addFlag(e.Op == "create_keys" && !e.IsPlaced, "--group="+strconv.Itoa(e.Group))
 	addFlag(e.KeyLabel != "", "--label="+e.KeyLabel)
+	addFlag(e.Namespace != "", "--namespace="+e.Namespace)
 	isSingleOwner, set := len(e.newOwners) == 1 && e.Op != "start_recovery", decodeOwner(e.NewOwner)
 	addFlag(isSingleOwner, "--owner="+hex.EncodeToString(e.NewOwner))
 	addFlag(isSingleOwner && e.Op == "create_keys", "--owner-type="+getOwnerType(e.NewOwner))
@@ -325,16 +341,16 @@ func (s *sender) callCLI(e *event, identity *credential, owner *ownerKey) {
 	}
 	for line := range strings.Lines(string(output)) {
 		var result struct {
-			KeyID            string     `json:"key_id"`
-			PublicKey        hexBytes   `json:"public_key"`
-			RecoveryID       int        `json:"recovery_id"`
-			DeleteAt         time.Time  `json:"delete_at"`
-			RecoverAt        time.Time  `json:"recover_at"`
-			PendingOwners    []hexBytes `json:"pending_owners"`
-			Scheme, State    string
-			Owner, Signature hexBytes
-			Epoch            uint64
-			Signers          []int
+			KeyID                    string     `json:"key_id"`
+			PublicKey                hexBytes   `json:"public_key"`
+			RecoveryID               int        `json:"recovery_id"`
+			DeleteAt                 time.Time  `json:"delete_at"`
+			RecoverAt                time.Time  `json:"recover_at"`
+			PendingOwners            []hexBytes `json:"pending_owners"`
+			Scheme, State, Namespace string
+			Owner, Signature         hexBytes
+			Epoch                    uint64
+			Signers                  []int
 		}
 		s.requireSuccess(json.Unmarshal([]byte(line), &result))
 		if e.Op == "sign" {
@@ -342,7 +358,7 @@ func (s *sender) callCLI(e *event, identity *credential, owner *ownerKey) {
 			continue
 		}
 		key := keyRecord{KeyID: result.KeyID, Scheme: result.Scheme, PublicKey: result.PublicKey, Epoch: result.Epoch,
-			State: result.State, Owner: result.Owner, DeleteAtMs: max(0, result.DeleteAt.UnixMilli()), RecoverAtMs: max(0, result.RecoverAt.UnixMilli())}
+			State: result.State, Namespace: result.Namespace, Owner: result.Owner, DeleteAtMs: max(0, result.DeleteAt.UnixMilli()), RecoverAtMs: max(0, result.RecoverAt.UnixMilli())}
 		pending := decodeOwner(key.Owner)
 		pending.owners = nil
 		for _, pendingOwner := range result.PendingOwners {

@@ -49,6 +49,9 @@ var scenarios = []scenario{
 	{"reboot_with_three_down", (*injector).rebootWithThreeDown},
 	{"false_declare_intact", (*injector).declareRestoredMemberIntact},
 	{"reboot_and_replace", (*injector).replaceAwaitedMembers},
+	{"reboot_and_recover", (*injector).recoverWithoutSilentMembers},
+	{"move_root", (*injector).moveRoot},
+	{"replace_in_one_order", (*injector).replaceInOneOrder},
 	{"empty_directories", (*injector).startWithEmptyDirectories},
 	{"catch_up_from_one_peer", (*injector).catchUpFromOnePeer},
 	{"expire", (*injector).expireAndReadmit},
@@ -362,19 +365,30 @@ func (i *injector) destroyDisks(node int) {
 	i.requireSuccess(os.RemoveAll(i.getKeystorePath(node)))
 }
 
-func (i *injector) replaceNode(node int) {
-	i.destroyDisks(node)
+func (i *injector) replaceNodes(nodes ...int) {
+	arguments := []string{"node", "replace"}
+	for _, node := range nodes {
+		i.destroyDisks(node)
+		arguments = append(arguments, strconv.Itoa(node))
+	}
 	i.orderMutex.Lock()
-	i.runOrder(ruleReplace, "node", "replace", strconv.Itoa(node))
+	i.runOrder(ruleReplace, arguments...)
 	i.orderMutex.Unlock()
-	i.startNodes(node)
+	i.startNodes(nodes...)
+}
+
+// replaceInOneOrder replaces 3 members that have missed changes.
+func (i *injector) replaceInOneOrder() {
+	targets := i.members[:3]
+	signRepeatedly := i.changeKeysAfter(func() { i.killNodes(targets...) })
+	signRepeatedly(func() { i.replaceNodes(targets...) })
 }
 
 func (i *injector) replaceDestroyedNodes() {
 	targets := i.members[:1+i.random.IntN(3)]
 	i.killNodes(targets...)
 	for _, node := range targets {
-		i.replaceNode(node)
+		i.replaceNodes(node)
 	}
 }
 

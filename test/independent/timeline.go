@@ -3,6 +3,7 @@ package main
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -68,6 +69,10 @@ type timeline struct {
 	groupOutages [groupCount]intervalSet
 	// abandonments are the scenarios in which a recovery order ends an outage of each group.
 	abandonments [groupCount]intervalSet
+	// suspensions are the scenarios in which a recovery order only suspends the pending delays, because no log is lost.
+	suspensions [groupCount]intervalSet
+	// recoveryOrders are the attempts at `fleet recover`.
+	recoveryOrders []event
 	// growthStart is when the command that adds groups started, or endOfTime.
 	growthStart time.Duration
 	// isExternal means that only the status answers show the faults.
@@ -111,8 +116,12 @@ func buildTimeline(events []event) *timeline {
 			t.stalls = append(t.stalls, interval{e.Start, e.End})
 		case e.Op == "overload":
 			t.overloads = append(t.overloads, interval{e.Start, e.End})
+		case e.Op == "scenario" && e.Label == "reboot_and_recover":
+			t.suspensions[e.Group] = append(t.suspensions[e.Group], interval{e.Start, e.End})
 		case e.Op == "scenario" && e.Label == "reboot_and_replace":
 			t.abandonments[e.Group] = append(t.abandonments[e.Group], interval{e.Start, e.End})
+		case e.Op == "order" && strings.HasPrefix(e.Label, "fleet recover"):
+			t.recoveryOrders = append(t.recoveryOrders, e)
 		case e.Op == "add_groups":
 			t.growthStart = e.Start
 		case e.Op == "unproven":

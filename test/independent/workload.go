@@ -32,7 +32,9 @@ type workload struct {
 	*sender
 	reader *credential // has only the role read
 
-	creator *credential // has only the roles create and read
+	creator  *credential // has only the roles create and read
+	importer *credential // has only the roles import and read
+	tenant   *credential // covers only tenantNamespace
 
 	keyMutex sync.Mutex
 	keys     []keyRecord // every acknowledged key, with its last acknowledged owner
@@ -386,11 +388,7 @@ func (w *workload) runRevocation(ctx context.Context, random *rand.Rand) {
 		if isByOneOperator {
 			arguments = append(arguments, "--operator-key", pickItem(random, w.approvers...), "--profile", w.getOldProfilePath())
 		}
-		revoke := func() {
-			if start := getTime(); w.runOrder(ruleOrder, arguments...) {
-				w.addEvent(event{Op: "revoke_credential", Credential: identity.id, Start: start})
-			}
-		}
+		revoke := func() { w.revokeCredential(identity.id, arguments...) }
 		if isByOneOperator && index%3 == 1 {
 			w.revokeDuringOrder(random, fmt.Sprintf("concurrent-%d", index), revoke)
 		} else {
