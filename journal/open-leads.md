@@ -47,7 +47,6 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 
 ## From the serialized orders, the imports and the backlog rule
 
-- `test/independent` still requires every group's quorum for each order (`checkOrders`), so it reports a false violation. Only 6 of its 26 scenarios have run since these changes.
 - The script of a lossy minority refused none of 5,400 requests on idle cores, and 13 and 21 of 2,700 on busy ones. In one of those the 4 clean members were in two epochs. There was no control.
 - A group of 2.5 million wallets had 51 steps of the control plane above 100 ms on a busy machine, and one of 250,000 had 20.
 - 128 concurrent `RefreshKey` calls can time out.

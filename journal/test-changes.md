@@ -856,3 +856,5 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 3824757d | `TestAuditQueryNamesWhoSignedWithAKey` uses BIP-340 with the race detector and below 4 cores. | The test was wrong there: the harness repeated a refused ECDSA request, and the query rightly listed both. The plain run keeps ECDSA. |
 | 13dac862 | In `TestQueryJoinsTheLinesOfEachEvent`, nodes 4 to 6 have an `audit.jsonl` too. | The fixture was wrong: a node always writes that file, and its absence is now a gap. No assertion changed. |
 | 9139d304 | The corrupt seat of the stall reports' tests also withholds probes during the attempt. | The same assertions. Since 3d4f44d2 its coordinator probes within that time, so it was truly not silent, and the test failed. |
+| b998dd52 | In the independent check, a configuration order needs the root, and an order for seats its own group. Revocations and changes of operators still need every group. | The check was wrong since the orders were serialized. It no longer reports such a success beside another group's outage, and now reports such a failure. Five new planted violations cover both sides. |
+| f0ef3ea4 | The independent check has three more clients and three more scenarios, so a seed gives another schedule. A zero share is allowed in an import shard's slot without a key, and no delay is due during `reboot_and_recover`. | Both exceptions concern only the new load, and are documented behaviour. No earlier rule or scenario changed. |
