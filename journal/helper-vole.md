@@ -3,7 +3,7 @@
 ## Problem
 
 At 5de5922, OT took 38% of an ECDSA signature's CPU time and 90% of its bytes, and ECDSA sent 97% of a fleet's bytes. While all 7 members are up, 3 corrupt ones are a minority, so the other
-five can make a pair's VOLEs. [docs/ecdsa.md](../docs/ecdsa.md#voles-from-helpers) has the protocol, its nine rules and the argument. A design study's prototype, without most rules, took 12 VOLEs from 2.15 to 0.075 ms.
+five can make a pair's VOLEs. [docs/ecdsa.md](../internal/crypto/dkls/README.md#voles-from-helpers) has the protocol, its nine rules and the argument. A design study's prototype, without most rules, took 12 VOLEs from 2.15 to 0.075 ms.
 
 ## Roofline
 

@@ -53,3 +53,28 @@ The copy has no witness, so 4 proven peers or all 6 answer its restart check. An
 | [A withdrawn replacement can still apply](bug-withdrawal-applies-replacement.md) | It loses no data: the share check precedes the entry, and the former machine keeps its disks. It gives no wrong answer, because the command fails and names the cause. Four signatures cannot be revoked, so no rule cancels that entry. Only the remedy could be shorter, if the command went on to the reversal by itself. |
 | [A corrupt member halts refresh and changes](bug-corrupt-member-halts-refresh.md) | It only refuses, with an alert, and the threat model allows it. No deletion completes against a cancellation meanwhile, and a revocation needs no log. The window for copies grows until the member is declared lost. |
 | [Three corrupt ECDSA signers cause refusals](bug-three-corrupt-ecdsa-signers.md) | It only refuses, because a library verifies each signature before it is returned. |
+
+## The arguments
+
+[security.md](../docs/security.md#limits-without-a-fix) has the trigger and harm of each limit.
+
+| limit | why it has no fix | test |
+| --- | --- | --- |
+| A device can keep erased shares | After a power cut of all 7, each must open its shares from its own disk. So a device that keeps its blocks keeps those shares. Only a hardware keystore avoids that. | None can read below the block device. |
+| Changes wait for missing files | A move to another volume looks the same. A refresh on 4 members would make the moved shares useless, against P5. | `TestGroupSignsAfterARemovalOnFourMembers` |
+| A recovery order undoes changes | The remaining disks are the same as if nothing had changed, and P9 requires that their keys sign again. | `TestDisabledKeyDoesNotSignAfterAnAdoption` |
+| A false `declare-intact` signs against changes | These 4 cannot tell the restore from a reboot, after which the order must let them sign. | `TestDisabledKeyDoesNotSignAfterAFalseDeclareIntact` |
+| A memory snapshot forks the log | The snapshot restores the witness, so the machine looks like one that was paused, and P6 requires that one to sign. | `TestRequestIDKeepsItsKeyAfterAnUnnoticedRestore` |
+| A second machine of a seat can fork the log | The 4 see the same as if the others were down and no copy existed, when P6 requires them to sign. | `TestOriginalDoesNotSignWithTheMembersThatItsCopyAbandoned` |
+| A fork that no member sees lets a deletion erase a key | The 7 disks are the same as after a power cut, after which a deleted key must be erased. | `TestDeletionAfterARestoreOfFourDisksErasesNoKeyOfTheLostBranch` |
+| Corrupt members fork the log | Two sets of 4 may share only corrupt members, and each must continue as if the other 3 were down. Tolerating f corrupt members needs 4 + f acknowledgements. | `TestCorruptMemberCannotGiveARequestIDTwoKeys` |
+| A corrupt member signs against a change with 3 that missed it | The 3 see the same as if the others were down and nothing had changed, when P6 requires a signature. | `TestCorruptAcknowledgerCannotSignAgainstAChange` |
+| Abandoned members count as lost disks | The named members see the same as if those were only down, when P7 requires a refresh, and P3 the erasure of the earlier shares. | `TestRefreshAfterARecoveryOrderOutlastsOneLostDisk` |
+| Corrupt members destroy a shard in a refresh | P7 requires each side to refresh, and P3 to erase its earlier shares. This holds for Shamir shares of degree 3. | `TestCorruptMemberCannotDestroyAShardInARefresh` |
+| A fork gives a key of an earlier release twice | A tweak would change the public keys that those releases returned, and no later code runs under them. | `TestBranchesOfFormat2GiveNoKeyToTwoOwners` |
+| A restored key can have two labels | Both labels were acknowledged. Dropping or refusing one would take a funded wallet from its user. | `TestImportGivesNoKeyASecondLabel` |
+| The request ID of a change holds in one group | A group that is cut off cannot know the other's IDs. If it waited, another group's outage would block each disabling and cancellation. | `TestRequestIDOfAChangeConflictsInEveryGroup` |
+| A replaced member key freezes its seat | The thief sends the same messages as a member that returns to a stolen seat, whose proof must freeze it. | `TestReplacedMemberKeyCannotFreezeItsSeat` |
+| A corrupt member readmits an expired one | P4 lets any one peer serve a catch-up, and the others cannot tell when it did. | `TestCorruptMemberCannotReadmitAnExpiredOne` |
+| Reset clocks hide an outage | The first looks like 3 clocks that are ahead, which must not stop a quorum. The second looks like a timely catch-up from one peer. | `TestResetClocksHideNoOutage` |
+| A replace order can name an old roster | That member and 3 stolen keys look like a quorum that returns from an outage, and must be able to replace its 3 lost machines. | `TestReplaceOrderWithAnOldRosterIsNotCertifiedOnABranch` |

@@ -102,7 +102,7 @@ it gives 0.8 of the release's CPU, which still misses the target, so it was not 
 
 ## Security of the VOLE
 
-The symbols are those of [docs/ecdsa.md](../docs/ecdsa.md#random-vole). This is the project's own argument, not a published proof. It treats H and HB as random oracles and AES as an ideal cipher. The
+The symbols are those of [docs/ecdsa.md](../internal/crypto/dkls/README.md#random-vole). This is the project's own argument, not a published proof. It treats H and HB as random oracles and AES as an ideal cipher. The
 goal is DKLs23's functionality: a corrupt S chooses `a` and `c` or aborts, and learns nothing about a uniform χ. A corrupt R chooses
 χ and `d`, and learns nothing about a uniform `a`. From the extension it assumes that a corrupt S learns nothing about β, and that
 a corrupt R learns Δ only by [guessing bits](../docs/ecdsa.md#failed-checks).

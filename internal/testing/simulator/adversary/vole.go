@@ -19,7 +19,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// The layout and the purposes of the PRF streams of docs/ecdsa.md, "VOLEs from helpers".
+// The layout and the purposes of the PRF streams of crypto/dkls/README.md, "VOLEs from helpers".
 const (
 	purposeSenderFactor = 0
 	purposePair         = 3
