@@ -167,6 +167,8 @@ func TestDecodePointRejectsNonCanonicalEncodings(t *testing.T) {
 func TestClearCofactorRemovesTorsion(t *testing.T) {
 	for _, torsion := range curvetest.ListTorsionPoints(t) {
 		require.False(t, torsion.IsIdentity())
+		require.True(t, torsion.HasSmallOrder() && new(curve.Point).Double(&torsion).HasSmallOrder())
+		require.False(t, new(curve.Point).Add(&torsion, new(curve.Point).SetGenerator(curve.Ed25519)).HasSmallOrder())
 		point := newPoint(t, curve.Ed25519, big.NewInt(3))
 		requirePoint(t, big.NewInt(24), point.ClearCofactor(point.Add(point, &torsion)))
 	}

@@ -88,6 +88,14 @@ func (p *Point) ClearCofactor(a *Point) *Point {
 	return p
 }
 
+// HasSmallOrder reports whether ClearCofactor would give the identity.
+func (p *Point) HasSmallOrder() bool {
+	if isEd25519(p.id, p.id) {
+		return hasSmallEdwardsOrder(&p.ed)
+	}
+	return p.IsIdentity()
+}
+
 // IsEqual reports whether p = other.
 func (p *Point) IsEqual(other *Point) bool {
 	var difference Point

@@ -83,6 +83,27 @@ func TestArithmeticMatchesBigIntegers(t *testing.T) {
 	}
 }
 
+func TestInverseModuloOtherPrimes(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 0))
+	for _, digits := range []string{"3", "1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", "fffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141"} {
+		prime, _ := new(big.Int).SetString(digits, 16)
+		modulus := field.NewModulus(toElement(prime))
+		for range 10_000 {
+			x, expected := toInteger(drawElement(random, field.Secp256k1)), new(big.Int)
+			z := toElement(x.Mod(x, prime))
+			expected.ModInverse(x, prime)
+			modulus.Invert(&z, &z)
+			require.Equal(t, toElement(expected), z, "inverse of %x modulo %x", x, prime)
+		}
+	}
+}
+
+func BenchmarkInvert(b *testing.B) {
+	for x := (field.Element{2}); b.Loop(); {
+		field.Secp256k1.Invert(&x, &x)
+	}
+}
+
 // The last reduction of a product overflows only if the result is below f^2,
 // which neither uniform nor biased operands reach.
 func TestProductsWithSmallResults(t *testing.T) {

@@ -42,10 +42,3 @@ func (f Field) appendBits(z, factor *Element, bitCount int) {
 	}
 	f.Multiply(z, z, factor)
 }
-
-// Invert sets z = 1 / x, or 0 if x is 0.
-func (f Field) Invert(z, x *Element) {
-	exponent := f.GetPrime()
-	exponent[0] -= 2
-	f.Power(z, x, &exponent)
-}

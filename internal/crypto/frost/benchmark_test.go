@@ -22,7 +22,7 @@ func BenchmarkSignature(b *testing.B) {
 		var aggregate Commitment
 		var noncePoint NoncePoint
 		generateNonce := func(signer int) {
-			nonces[signer] = GenerateNonce(c)
+			nonces[signer] = new(SecretNonce).Generate(c)
 			encodings[signer] = AppendCommitments(encodings[signer][:0], nonces[signer])
 		}
 		aggregateCommitments := func() {

@@ -7,7 +7,7 @@
 // is multiplied by the cofactor, which replaces a subgroup check of each commitment.
 // Commitments are sent uncompressed, and are hashed compressed as in the draft.
 //
-// Each signer calls GenerateNonce. The coordinator adds the commitments with
+// Each signer calls SecretNonce.Generate. The coordinator adds the commitments with
 // AggregateCommitments. The signers build the same Session and call Sign, and
 // the coordinator calls Key.Aggregate and Key.Verify.
 package frost

@@ -39,7 +39,7 @@ func (d *dealtKey) signMessage(t *testing.T, signers seat.Set, message []byte) [
 	c := d.key.curve
 	nonces, commitments := make([]*SecretNonce, signers.GetSize()), make([]Commitment, signers.GetSize())
 	for i := range nonces {
-		nonces[i] = GenerateNonce(c)
+		nonces[i] = new(SecretNonce).Generate(c)
 		require.NoError(t, commitments[i].Decode(c, AppendCommitments(nil, nonces[i])))
 	}
 	if d.alterCommitment != nil {
@@ -88,7 +88,7 @@ func TestBatchOfCommitmentsEqualsSingleOnes(t *testing.T) {
 		var expected []byte
 		for range 2*maxBatchSize + 2 {
 			require.Equal(t, expected, AppendCommitments(nil, nonces...))
-			nonce := GenerateNonce(c)
+			nonce := new(SecretNonce).Generate(c)
 			for i := range nonce.scalars {
 				expected = new(curve.Point).MultiplyBase(&nonce.scalars[i]).AppendUncompressed(expected)
 			}
@@ -120,7 +120,7 @@ func TestBindingFactorCoversEveryInput(t *testing.T) {
 		keys := [2]Key{dealSecret(t, c, nil).key, dealSecret(t, c, nil).key}
 		var aggregates [2]Commitment
 		for i := range aggregates {
-			require.NoError(t, aggregates[i].Decode(c, AppendCommitments(nil, GenerateNonce(c))))
+			require.NoError(t, aggregates[i].Decode(c, AppendCommitments(nil, new(SecretNonce).Generate(c))))
 		}
 		bindings := map[[curve.ScalarSize]byte]bool{}
 		for choice := range 16 {
@@ -142,7 +142,7 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 	key := dealSecret(t, curve.Ed25519, nil).key
 	require.ErrorIs(t, key.AddTaprootTweak(nil), ErrInvalidTweak)
 	var aggregate Commitment
-	require.NoError(t, aggregate.Decode(curve.Secp256k1, AppendCommitments(nil, GenerateNonce(curve.Secp256k1))))
+	require.NoError(t, aggregate.Decode(curve.Secp256k1, AppendCommitments(nil, new(SecretNonce).Generate(curve.Secp256k1))))
 	_, err = NewSession(&key, 0b1111, &aggregate, nil)
 	require.ErrorIs(t, err, ErrInvalidCommitment)
 	for _, signers := range []seat.Set{0, 0b10000111} {

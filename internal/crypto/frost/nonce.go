@@ -23,21 +23,20 @@ type SecretNonce struct {
 // absentInputs encodes the optional arguments of NonceGen in BIP-445. A nonce that is made ahead of its request knows none of them.
 var absentInputs [8]byte
 
-// GenerateNonce returns a new nonce on c from crypto/rand.
-func GenerateNonce(c curve.ID) *SecretNonce {
+// Generate sets n to a new nonce on c from crypto/rand, and returns n.
+func (n *SecretNonce) Generate(c curve.ID) *SecretNonce {
 	var random [32]byte
 	defer clear(random[:])
 	rand.Read(random[:])
-	return deriveNonce(c, &random, absentInputs[:])
+	return n.derive(c, &random, absentInputs[:])
 }
 
-// deriveNonce is NonceGen of BIP-445.
-func deriveNonce(c curve.ID, random *[32]byte, inputs []byte) *SecretNonce {
-	nonce := &SecretNonce{}
-	for i := range nonce.scalars {
-		hashToScalar(&nonce.scalars[i], c, nonceTag, random[:], inputs, []byte{byte(i)})
+// derive is NonceGen of BIP-445.
+func (n *SecretNonce) derive(c curve.ID, random *[32]byte, inputs []byte) *SecretNonce {
+	for i := range n.scalars {
+		hashToScalar(&n.scalars[i], c, nonceTag, random[:], inputs, []byte{byte(i)})
 	}
-	return nonce
+	return n
 }
 
 // AppendCommitments appends the encoding of (k1 * G, k2 * G) of each nonce to output,
@@ -86,11 +85,10 @@ func (m *Commitment) Decode(c curve.ID, encoding []byte) error {
 		return ErrInvalidCommitment
 	}
 	var decoded Commitment
-	var cleared curve.Point
 	for i := range decoded.points {
 		point := &decoded.points[i]
 		err := point.DecodeUncompressed(c, encoding[i*curve.UncompressedPointSize:][:curve.UncompressedPointSize])
-		if err != nil || cleared.ClearCofactor(point).IsIdentity() {
+		if err != nil || point.HasSmallOrder() {
 			return ErrInvalidCommitment
 		}
 	}

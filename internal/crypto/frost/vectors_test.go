@@ -257,7 +257,7 @@ func TestBIP445NonceGeneration(t *testing.T) {
 			mask := computeTaggedHash(newHashTag("BIP0445/aux", ""), c.Random)
 			subtle.XORBytes(c.Random, c.Share, mask[:])
 		}
-		nonce := deriveNonce(secp, (*[32]byte)(c.Random), inputs)
+		nonce := new(SecretNonce).derive(secp, (*[32]byte)(c.Random), inputs)
 		first, second := nonce.scalars[0].Encode(), nonce.scalars[1].Encode()
 		var commitment Commitment
 		require.NoError(t, commitment.Decode(secp, AppendCommitments(nil, nonce)))

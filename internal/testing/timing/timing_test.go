@@ -14,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/modq"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/timing"
 )
@@ -53,6 +54,11 @@ func listSubjects(t *testing.T) map[string]timing.Subject {
 			"MultiplyBase": func(secret *curve.Scalar) { results[0].MultiplyBase(secret) },
 			"Multiply":     func(secret *curve.Scalar) { results[0].Multiply(secret, point) },
 			"Invert":       func(secret *curve.Scalar) { scalars[0].Invert(secret) },
+			"InvertElement": func(secret *curve.Scalar) {
+				encoding := secret.Encode()
+				element := field.Load(encoding[:], false)
+				field.Secp256k1.Invert(&element, &element)
+			},
 			"MultiplyBases": func(secret *curve.Scalar) {
 				curve.MultiplyBases(results[:], fillScalars(secret))
 				curve.NormalizePoints(results[:])
@@ -121,11 +127,11 @@ func newSigningSubject(t *testing.T, publicKey *curve.Point) timing.Subject {
 	key, err := frost.NewKey(c, publicKey.Encode())
 	require.NoError(t, err)
 	var commitment frost.Commitment
-	require.NoError(t, commitment.Decode(c, frost.AppendCommitments(nil, frost.GenerateNonce(c))))
+	require.NoError(t, commitment.Decode(c, frost.AppendCommitments(nil, new(frost.SecretNonce).Generate(c))))
 	session, err := frost.NewSession(&key, 0b1111, &commitment, nil)
 	require.NoError(t, err)
 	return func(isFixed bool) func() {
-		share, nonce := drawSecret(c, isFixed).Encode(), frost.GenerateNonce(c)
+		share, nonce := drawSecret(c, isFixed).Encode(), new(frost.SecretNonce).Generate(c)
 		return func() {
 			if _, err := session.Sign(0, &share, nonce); err != nil {
 				t.Error(err)

@@ -150,10 +150,14 @@ func (n *Store) raiseActiveGeneration(generation uint64) {
 func (n *Store) generateNonces(generation uint64, count int) []stockedNonce {
 	nonces, secrets := make([]stockedNonce, count), make([]*frost.SecretNonce, count)
 	commitments := make([]byte, 0, count*frost.CommitmentSize)
+	// The store erases these itself. An allocation inside the call below would cost the runtime a record.
+	for i := range secrets {
+		secrets[i] = new(frost.SecretNonce)
+	}
 	// A copy of a nonce gives the share, together with the partial signature.
 	erase.CallFrequent(func() {
-		for i := range secrets {
-			secrets[i] = frost.GenerateNonce(n.scheme.GetCurve())
+		for _, secret := range secrets {
+			secret.Generate(n.scheme.GetCurve())
 		}
 		commitments = frost.AppendCommitments(commitments, secrets...)
 	})
