@@ -67,10 +67,13 @@ func (id ID) appendLocation(buffer []byte) []byte {
 }
 
 // String returns the text form of id.
-func (id ID) String() string {
+func (id ID) String() string { return string(id.AppendString(make([]byte, 0, textSize))) }
+
+// AppendString appends the text form of id to text.
+func (id ID) AppendString(text []byte) []byte {
 	payload := append(id.appendLocation(make([]byte, 0, binarySize)), id.Binding[:]...)
 	payload = binary.BigEndian.AppendUint32(payload, crc32.ChecksumIEEE(payload))
-	return string(encoding.AppendEncode(append(make([]byte, 0, textSize), prefix...), payload))
+	return encoding.AppendEncode(append(text, prefix...), payload)
 }
 
 // Parse decodes the text form. Every error has the code InvalidArgument.

@@ -8,9 +8,7 @@
 package audit
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"log/slog"
 	"strings"
 	"sync"
@@ -92,7 +90,7 @@ type Log struct {
 	errorLog                       rate.Sometimes
 	// Each flush reuses the memory of spareQueue and buffer.
 	spareQueue []signRecord
-	buffer     bytes.Buffer
+	buffer     []byte
 }
 
 // Open returns a log. Each file is created at its first write.
@@ -200,20 +198,18 @@ func (l *Log) Flush() {
 }
 
 func (l *Log) writeSignRecords(records []signRecord) {
-	encoder, bufferedCount := json.NewEncoder(&l.buffer), uint64(0)
+	var bufferedCount uint64
 	for i := range records {
-		// Encoding strings and numbers into memory cannot fail.
-		_ = encoder.Encode(newSignLine(&records[i], l.node))
-		if bufferedCount++; l.buffer.Len() < maxWriteSize && i < len(records)-1 {
+		l.buffer = appendSignLine(l.buffer, &records[i], l.node)
+		if bufferedCount++; len(l.buffer) < maxWriteSize && i < len(records)-1 {
 			continue
 		}
-		if err := l.allLines.appendLines(l.buffer.Bytes(), false); err != nil {
+		if err := l.allLines.appendLines(l.buffer, false); err != nil {
 			l.droppedCount.Add(bufferedCount)
 			l.errorLog.Do(func() { l.logger.Error("cannot write the audit log; sign records are dropped", "error", err) })
 		} else {
 			l.writtenCount.Add(bufferedCount)
 		}
-		l.buffer.Reset()
-		bufferedCount = 0
+		l.buffer, bufferedCount = l.buffer[:0], 0
 	}
 }

@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io"
@@ -22,6 +23,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 var (
@@ -31,6 +33,35 @@ var (
 		KeyID: keyid.New(1, 2, 3, keyid.Ed25519, make([]byte, 32)),
 	}
 )
+
+// signLine has the fields of docs/configuration.md, in their order.
+type signLine struct {
+	header
+	Credential    string `json:"credential"`
+	RequestID     string `json:"request_id"`
+	KeyID         string `json:"key_id"`
+	MessageSHA256 string `json:"message_sha256"`
+	Path          string `json:"path,omitempty"`
+	Taproot       bool   `json:"taproot,omitempty"`
+	MerkleRoot    string `json:"merkle_root,omitempty"`
+	Owner         string `json:"owner,omitempty"`
+	SessionKey    string `json:"session_key,omitempty"`
+	Epoch         uint64 `json:"epoch"`
+	Coordinator   int    `json:"coordinator"`
+	Outcome       string `json:"outcome"`
+}
+
+func TestSignLineMatchesPackageJSON(t *testing.T) {
+	r := signRecord{AuditRecord: testRecord, time: time.Unix(1, 20).In(time.FixedZone("", 3600)), sequence: 7}
+	r.RequestID, r.Path, r.Taproot, r.Coordinator = "\"\\\x00\n\xff", []uint32{1, 2}, true, wire.OriginClient
+	r.MerkleRoot, r.Owner, r.SessionKey = []byte{1}, []byte{2}, []byte{3}
+	expected, err := json.Marshal(signLine{
+		header: header{Version: 2, Time: r.time.UTC(), Event: "sign", Node: 5, Sequence: 7}, Credential: "wallet", RequestID: "\"\\\x00\n\uFFFD", KeyID: r.KeyID.String(),
+		MessageSHA256: hex.EncodeToString(r.MessageHash[:]), Path: "1/2", Taproot: true, MerkleRoot: "01", Owner: "02", SessionKey: "03", Epoch: 9, Coordinator: -1, Outcome: "signed",
+	})
+	require.NoError(t, err)
+	require.Equal(t, string(expected)+"\n", string(appendSignLine(nil, &r, 5)))
+}
 
 func newConfig(directory string) Config {
 	return Config{Directory: directory, Logger: discardLogger, Topology: &topology.Topology{ClusterID: "test", Version: 1}}

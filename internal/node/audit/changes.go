@@ -160,21 +160,21 @@ func (l *Log) flushChanges() {
 
 // syncBatches appends the batches that satisfy isIncluded and that destination lacks.
 func (l *Log) syncBatches(destination *series, batches []*batch, isIncluded func(*batch) bool) error {
-	defer l.buffer.Reset()
+	defer func() { l.buffer = l.buffer[:0] }()
 	batches = selectBatchesAfter(batches, destination.syncedSequence)
 	for i, next := range batches {
 		if isIncluded(next) {
-			l.buffer.Write(next.Lines)
+			l.buffer = append(l.buffer, next.Lines...)
 		}
-		if l.buffer.Len() < maxWriteSize && i < len(batches)-1 {
+		if len(l.buffer) < maxWriteSize && i < len(batches)-1 {
 			continue
 		}
-		if l.buffer.Len() > 0 {
-			if err := destination.appendLines(l.buffer.Bytes(), true); err != nil {
+		if len(l.buffer) > 0 {
+			if err := destination.appendLines(l.buffer, true); err != nil {
 				return err
 			}
 		}
-		l.buffer.Reset()
+		l.buffer = l.buffer[:0]
 		destination.syncedSequence = next.Sequence
 	}
 	return nil

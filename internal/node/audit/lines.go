@@ -2,6 +2,8 @@ package audit
 
 import (
 	"encoding/hex"
+	"encoding/json/jsontext"
+	"strconv"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/keyrecord"
@@ -34,7 +36,7 @@ type header struct {
 	Sequence uint64 `json:"sequence"`
 }
 
-// changeLine is a pointer to a line that is no signLine.
+// changeLine is a pointer to a line that is no sign line.
 type changeLine interface {
 	setOrigin(node int, sequence uint64)
 }
@@ -45,37 +47,42 @@ func newHeader(event string, eventTime time.Time) header {
 	return header{Version: formatVersion, Time: eventTime.UTC(), Event: event}
 }
 
-type signLine struct {
-	header
-	Credential    string `json:"credential"`
-	RequestID     string `json:"request_id"`
-	KeyID         string `json:"key_id"`
-	MessageSHA256 string `json:"message_sha256"`
-	Path          string `json:"path,omitempty"`
-	Taproot       bool   `json:"taproot,omitempty"`
-	MerkleRoot    string `json:"merkle_root,omitempty"`
-	Owner         string `json:"owner,omitempty"`
-	SessionKey    string `json:"session_key,omitempty"`
-	Epoch         uint64 `json:"epoch"`
-	// Coordinator is a node number, or -1 if the client coordinated.
-	Coordinator int    `json:"coordinator"`
-	Outcome     string `json:"outcome"`
+// appendSignLine appends the line of r, which starts with the fields of a header. Package json would take 3% of a Schnorr signature.
+func appendSignLine(line []byte, r *signRecord, node int) []byte {
+	line = strconv.AppendInt(append(line, `{"v":`...), formatVersion, 10)
+	line = r.time.UTC().AppendFormat(append(line, `,"time":"`...), time.RFC3339Nano)
+	line = strconv.AppendInt(append(line, `","event":"`+eventSign+`","node":`...), int64(node), 10)
+	line = strconv.AppendUint(append(line, `,"sequence":`...), r.sequence, 10)
+	line = appendText(appendText(line, `,"credential":`, r.CredentialID), `,"request_id":`, r.RequestID)
+	line = append(r.KeyID.AppendString(append(line, `,"key_id":"`...)), '"')
+	line = appendOptionalHex(line, `,"message_sha256":`, r.MessageHash[:])
+	if len(r.Path) > 0 {
+		line = appendText(line, `,"path":`, bip32.FormatPath(r.Path))
+	}
+	if r.Taproot {
+		line = append(line, `,"taproot":true`...)
+	}
+	line = appendOptionalHex(line, `,"merkle_root":`, r.MerkleRoot)
+	line = appendOptionalHex(appendOptionalHex(line, `,"owner":`, r.Owner), `,"session_key":`, r.SessionKey)
+	line = strconv.AppendUint(append(line, `,"epoch":`...), r.Epoch, 10)
+	coordinator := -1 // A client has no node number.
+	if member, isMember := r.Coordinator.GetSeat(); isMember {
+		coordinator = topology.GetNodeNumber(r.KeyID.Group, member)
+	}
+	line = strconv.AppendInt(append(line, `,"coordinator":`...), int64(coordinator), 10)
+	return append(appendText(line, `,"outcome":`, r.Outcome), "}\n"...)
 }
 
-func newSignLine(r *signRecord, node int) signLine {
-	line := signLine{
-		header: newHeader(eventSign, r.time), Credential: r.CredentialID, RequestID: r.RequestID, KeyID: r.KeyID.String(),
-		MessageSHA256: hex.EncodeToString(r.MessageHash[:]), Epoch: r.Epoch, Coordinator: -1, Outcome: r.Outcome,
-		Taproot: r.Taproot, MerkleRoot: hex.EncodeToString(r.MerkleRoot), Owner: hex.EncodeToString(r.Owner), SessionKey: hex.EncodeToString(r.SessionKey),
-	}
-	line.setOrigin(node, r.sequence)
-	if len(r.Path) > 0 {
-		line.Path = bip32.FormatPath(r.Path)
-	}
-	if member, isMember := r.Coordinator.GetSeat(); isMember {
-		line.Coordinator = topology.GetNodeNumber(r.KeyID.Group, member)
-	}
+func appendText(line []byte, prefix, text string) []byte {
+	line, _ = jsontext.AppendQuote(append(line, prefix...), text) // The error reports that invalid UTF-8 was replaced.
 	return line
+}
+
+func appendOptionalHex(line []byte, prefix string, value []byte) []byte {
+	if len(value) == 0 {
+		return line
+	}
+	return append(hex.AppendEncode(append(append(line, prefix...), '"'), value), '"')
 }
 
 type keyLine struct {
