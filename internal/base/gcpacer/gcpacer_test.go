@@ -10,11 +10,18 @@ import (
 )
 
 func TestOnlyObjectsWithPointersGetHeadroom(t *testing.T) {
-	require.Equal(t, 100, computePercent(0, 0))
-	require.Equal(t, 100, computePercent(minHeadroom, 0))
-	require.Equal(t, 100, computePercent(10*minHeadroom, 10*minHeadroom))
-	require.Equal(t, 11, computePercent(10*minHeadroom, 0))
-	require.Equal(t, 1, computePercent(1000*minHeadroom, 0))
+	require.Equal(t, 100, computePercent(0, 0, 0))
+	require.Equal(t, 100, computePercent(minHeadroom, 0, 0))
+	require.Equal(t, 100, computePercent(10*minHeadroom, 10*minHeadroom, 0))
+	require.Equal(t, 11, computePercent(10*minHeadroom, 0, 0))
+	require.Equal(t, 1, computePercent(1000*minHeadroom, 0, 0))
+}
+
+func TestSmallHeapGetsHeadroomForItsAllocationRate(t *testing.T) {
+	require.Equal(t, 100, computePercent(minLiveSize, 0, minLiveSize))
+	require.Equal(t, 400, computePercent(1, 0, 5*minLiveSize))
+	require.Equal(t, 200, computePercent(maxBusyHeadroom/2, 0, 100*maxBusyHeadroom))
+	require.Equal(t, 11, computePercent(10*minHeadroom, 0, 100*maxBusyHeadroom))
 }
 
 func TestPercentFollowsTheHeap(t *testing.T) {
