@@ -98,9 +98,18 @@ func prepareSums(isFixed bool) func() {
 	for i := range elements {
 		elements[i] = modq.Load(drawBytes(modq.Size, isFixed))
 	}
-	unreduced := modq.Unreduced{Low0: uint64(digits[2]), Low3: uint64(digits[3]) << 56, High0: uint64(int8(digits[4]) >> 1), High3: uint64(int8(digits[5]) >> 1)}
+	var halves [2]blocks.Sums
+	for i := range halves[0].Low {
+		halves[0].Low[i], halves[1].High[i] = uint64(digits[i])<<56, uint64(int8(digits[i+1])>>1)
+	}
+	var combiner modq.Combiner
+	combiner.SetCoefficients(modq.Load(drawBytes(modq.Size, false)), modq.Load(drawBytes(modq.Size, false)), modq.Load(drawBytes(modq.Size, false)))
+	group, encodings := (*[modq.GroupSize]modq.Element)(elements), make([]byte, len(elements)*modq.Size)
 	return func() {
-		elements[2] = elements[3].MultiplySubtract(digits[1], &unreduced)
+		modq.MultiplySubtract(group, group, (*[modq.GroupSize]uint8)(digits), &halves)
+		combiner.Combine(encodings, digits, elements, elements, elements)
+		modq.SumMultiples(elements[:len(elements)/2], []int64{3, -5}, encodings)
+		elements[1] = elements[2].Multiply(elements[3])
 		elements[0] = modq.SumSmallProducts(elements, digits).MultiplyAdd(digits[0], elements[1]).Subtract(modq.SumProducts(elements, elements))
 	}
 }

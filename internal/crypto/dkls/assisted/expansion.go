@@ -1,10 +1,12 @@
 package assisted
 
 import (
+	"cmp"
 	"crypto/cipher"
 	"crypto/rand"
 	"iter"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/modq"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
@@ -52,55 +54,95 @@ func (p *Party) listTriples(member seat.Index) iter.Seq2[int, int] {
 	}
 }
 
-// fillStream sets stream to the PRF of seed.
-func (p *Party) fillStream(stream []byte, purpose byte, seed []byte) {
-	clear(stream)
-	cipher.NewCTR(newCipher(oracle.Hash("helper/prf", p.context[:], []byte{purpose}, seed)), zeroNonce[:]).XORKeyStream(stream, stream)
+func (p *Party) newStream(purpose byte, seed []byte) cipher.Stream {
+	return cipher.NewCTR(newCipher(oracle.Hash("helper/prf", p.context[:], []byte{purpose}, seed)), zeroNonce[:])
 }
 
-// addElements adds weight times the encoded elements to sums. The weight is public.
-func addElements(sums []modq.Element, weight int, encodings []byte) {
-	for i := range sums {
-		if element := modq.Load(encodings[i*modq.Size:]); weight > 0 {
-			sums[i] = element.MultiplyAdd(uint8(weight), sums[i])
-		} else {
-			sums[i] = sums[i].Subtract(element.MultiplyAdd(uint8(-weight), modq.Element{}))
+// chunkLength VOLEs are expanded at a time, so that a batch needs little memory besides its result.
+const chunkLength = 16
+
+// chunk is the scratch memory of one step, which must zero it.
+type chunk struct {
+	a, masks [vole.Length * chunkLength]modq.Element
+	chi      [chunkLength]modq.Element
+	bytes    [len(triples) * vole.Length * chunkLength * modq.Size]byte
+}
+
+// listChunks yields the index of each chunk's first VOLE, and its length. It zeroes the elements of c before each, and all of c in the end.
+func (p *Party) listChunks(c *chunk) iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		for first := 0; first < p.batch.Count && yield(first, min(chunkLength, p.batch.Count-first)); first += chunkLength {
+			clear(c.a[:])
+			clear(c.masks[:])
+			clear(c.chi[:])
 		}
+		*c = chunk{}
 	}
 }
 
-// evaluateFactors returns scale times a'(x) or chi'(x) of each VOLE, at this member's x. The caller must zero the result.
-func (p *Party) evaluateFactors(endpoint seat.Index, scale int) []modq.Element {
-	purpose, count := byte(purposeReceiverFactor), p.batch.Count
-	if endpoint == p.batch.Sender {
-		purpose, count = purposeSenderFactor, vole.Length*count
+// combination is a sum of PRF streams with public weights.
+type combination struct {
+	streams []cipher.Stream
+	weights []int64
+}
+
+func (s *combination) addStream(stream cipher.Stream, weight int) {
+	s.streams, s.weights = append(s.streams, stream), append(s.weights, int64(weight))
+}
+
+// addElements adds the next elements of s to sums.
+func (c *chunk) addElements(sums []modq.Element, s *combination) {
+	size := len(sums) * modq.Size
+	for i, stream := range s.streams {
+		stream.XORKeyStream(c.bytes[i*size:], zeroBytes[:size])
 	}
-	factors, stream := make([]modq.Element, count), make([]byte, count*modq.Size)
-	defer clear(stream)
+	modq.SumMultiples(sums, s.weights, c.bytes[:])
+}
+
+var zeroBytes [chunkLength * pairSize]byte
+
+// combineFactors gives sign times a'(x) or chi'(x) of each VOLE, at this member's x.
+func (p *Party) combineFactors(endpoint seat.Index, sign int) *combination {
+	purpose, factors := byte(purposeReceiverFactor), &combination{}
+	if endpoint == p.batch.Sender {
+		purpose = purposeSenderFactor
+	}
 	for triple, value := range p.listTriples(p.self) {
-		p.fillStream(stream, purpose, p.getSeeds(endpoint)[triple][:])
-		addElements(factors, scale*value, stream)
+		factors.addStream(p.newStream(purpose, p.getSeeds(endpoint)[triple][:]), sign*value)
 	}
 	return factors
 }
 
-func multiplyElements(a, b modq.Element) modq.Element {
-	return modq.SumProducts([]modq.Element{a}, []modq.Element{b})
+// combineMasks gives weight times the sum of the masks of the channels with peers.
+func (p *Party) combineMasks(peers seat.Set, weight int) *combination {
+	masks := &combination{}
+	for peer := range peers.All() {
+		masks.addStream(p.newStream(purposeMask, p.channelKeys[peer][:]), weight)
+	}
+	return masks
 }
 
 // buildReply is a helper's last step.
 func (p *Party) buildReply() Message {
-	a, chi := p.evaluateFactors(p.batch.Sender, 1), p.evaluateFactors(p.batch.Receiver, lagrangeWeights[p.getX(p.self)])
-	defer clear(a)
-	defer clear(chi)
-	for i := range a {
-		a[i] = multiplyElements(a[i], chi[i/vole.Length])
-	}
-	reply := make([]byte, len(a)*modq.Size, len(a)*modq.Size+tagSize)
-	p.fillStream(reply, purposeMask, p.channelKeys[p.batch.Sender][:])
-	addElements(a, -1, reply)
-	for i := range a {
-		a[i].Store(reply[i*modq.Size:])
+	weight := lagrangeWeights[p.getX(p.self)]
+	sign := cmp.Compare(weight, 0)
+	a, chi, masks := p.combineFactors(p.batch.Sender, 1), p.combineFactors(p.batch.Receiver, sign), p.combineMasks(seat.NewSet(p.batch.Sender), -1)
+	size, c := vole.Length*p.batch.Count*modq.Size, new(chunk)
+	reply := bufferpool.Get(size + tagSize)[:size]
+	for first, length := range p.listChunks(c) {
+		products := c.a[:vole.Length*length]
+		c.addElements(products, a)
+		c.addElements(c.chi[:length], chi)
+		for index := range length {
+			factor := c.chi[index].MultiplyAdd(uint8(sign*weight), modq.Element{})
+			for i := vole.Length * index; i < vole.Length*(index+1); i++ {
+				products[i] = products[i].Multiply(factor)
+			}
+		}
+		c.addElements(products, masks)
+		for i := range products {
+			products[i].Store(reply[(vole.Length*first+i)*modq.Size:])
+		}
 	}
 	return p.sealMessage(p.batch.Receiver, KindReply, reply)
 }
@@ -108,42 +150,42 @@ func (p *Party) buildReply() Message {
 func (p *Party) acceptReply(from seat.Index, body []byte) error {
 	reply, err := p.openMessage(from, KindReply, body, len(p.replySums)*modq.Size)
 	if err == nil {
-		addElements(p.replySums, 1, reply)
+		modq.SumMultiples(p.replySums, []int64{1}, reply)
 		clear(reply)
 	}
 	return err
 }
 
-// expandPairSeed returns the halves. It sets the key of each, and leaves the rest to setHalf.
-func (p *Party) expandPairSeed(seed []byte, setHalf func(half *vole.Half, index int, alpha *[vole.Length]modq.Element, beta modq.Element)) []vole.Half {
-	halves, stream := make([]vole.Half, p.batch.Count), make([]byte, p.batch.Count*pairSize)
-	defer clear(stream)
-	p.fillStream(stream, purposePair, seed)
-	var alpha [vole.Length]modq.Element
-	defer clear(alpha[:])
+// expandPairSeed puts the part of a chunk's VOLEs in c.bytes, and sets their keys.
+func (c *chunk) expandPairSeed(pairStream cipher.Stream, halves []vole.Half) {
+	pairStream.XORKeyStream(c.bytes[:], zeroBytes[:len(halves)*pairSize])
 	for index := range halves {
-		values := stream[index*pairSize:]
-		for i := range alpha {
-			alpha[i] = modq.Load(values[i*modq.Size:])
-		}
-		halves[index].Key = [keySize]byte(values[pairSize-keySize:])
-		setHalf(&halves[index], index, &alpha, modq.Load(values[vole.Length*modq.Size:]))
+		halves[index].Key = [keySize]byte(c.bytes[(index+1)*pairSize-keySize:])
 	}
-	return halves
 }
+
+func (c *chunk) getAlpha(index, i int) modq.Element {
+	return modq.Load(c.bytes[index*pairSize+i*modq.Size:])
+}
+
+func (c *chunk) getBeta(index int) modq.Element { return c.getAlpha(index, vole.Length) }
 
 // finishReceiver draws the pair seed only now, when the replies have fixed the sender's input.
 func (p *Party) finishReceiver() ([]Message, []vole.Half, error) {
-	seed, chi := make([]byte, keySize, keySize+tagSize), p.evaluateFactors(p.self, 1)
-	defer clear(chi)
+	seed := make([]byte, keySize, keySize+tagSize)
 	rand.Read(seed)
-	halves := p.expandPairSeed(seed, func(half *vole.Half, index int, alpha *[vole.Length]modq.Element, beta modq.Element) {
-		factor := beta.MultiplyAdd(1, chi[index])
-		factor.CopyToScalar(&half.Factors[0])
-		for i := range alpha {
-			multiplyElements(alpha[i], factor).Add(p.replySums[index*vole.Length+i]).CopyToScalar(&half.Shares[i])
+	chi, pairStream, halves, c := p.combineFactors(p.self, 1), p.newStream(purposePair, seed), make([]vole.Half, p.batch.Count), new(chunk)
+	for first, length := range p.listChunks(c) {
+		c.addElements(c.chi[:length], chi)
+		c.expandPairSeed(pairStream, halves[first:][:length])
+		for index := range length {
+			half, factor := &halves[first+index], c.getBeta(index).MultiplyAdd(1, c.chi[index])
+			factor.CopyToScalar(&half.Factors[0])
+			for i := range vole.Length {
+				c.getAlpha(index, i).Multiply(factor).Add(p.replySums[(first+index)*vole.Length+i]).CopyToScalar(&half.Shares[i])
+			}
 		}
-	})
+	}
 	return []Message{p.sealMessage(p.batch.Sender, KindPairSeed, seed)}, halves, nil
 }
 
@@ -152,21 +194,20 @@ func (p *Party) finishSender(body []byte) ([]vole.Half, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := p.evaluateFactors(p.self, 1)
-	masks, stream := make([]modq.Element, len(a)), make([]byte, len(a)*modq.Size)
 	defer clear(seed)
-	defer clear(a)
-	defer clear(masks)
-	defer clear(stream)
-	for helper := range p.batch.getHelpers().All() {
-		p.fillStream(stream, purposeMask, p.channelKeys[helper][:])
-		addElements(masks, 1, stream)
-	}
-	return p.expandPairSeed(seed, func(half *vole.Half, index int, alpha *[vole.Length]modq.Element, beta modq.Element) {
-		for i := range alpha {
-			factor := a[index*vole.Length+i]
-			alpha[i].MultiplyAdd(1, factor).CopyToScalar(&half.Factors[i])
-			multiplyElements(factor, beta).Add(masks[index*vole.Length+i]).CopyToScalar(&half.Shares[i])
+	a, masks, pairStream := p.combineFactors(p.self, 1), p.combineMasks(p.batch.getHelpers(), 1), p.newStream(purposePair, seed)
+	halves, c := make([]vole.Half, p.batch.Count), new(chunk)
+	for first, length := range p.listChunks(c) {
+		c.addElements(c.a[:vole.Length*length], a)
+		c.addElements(c.masks[:vole.Length*length], masks)
+		c.expandPairSeed(pairStream, halves[first:][:length])
+		for index := range length {
+			for i := range vole.Length {
+				half, factor := &halves[first+index], c.a[index*vole.Length+i]
+				c.getAlpha(index, i).MultiplyAdd(1, factor).CopyToScalar(&half.Factors[i])
+				factor.Multiply(c.getBeta(index)).Add(c.masks[index*vole.Length+i]).CopyToScalar(&half.Shares[i])
+			}
 		}
-	}), nil
+	}
+	return halves, nil
 }

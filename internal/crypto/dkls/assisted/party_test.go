@@ -69,7 +69,7 @@ func computeError(sent, received *vole.Half, i int) *secp256k1.Scalar {
 }
 
 func TestHalvesAreDistinctSharesOfTheProducts(t *testing.T) {
-	batches := []Batch{{Sender: 3, Receiver: 2, Count: MaxCount}}
+	batches := []Batch{{Sender: 3, Receiver: 2, Count: MaxCount}, {Sender: 3, Receiver: 2, Count: 2*chunkLength + 5}}
 	for s := range seat.Full.All() {
 		for r := range seat.Full.Without(s).All() {
 			batches = append(batches, Batch{Sender: s, Receiver: r, Count: 2})

@@ -2,12 +2,14 @@ package assisted
 
 import (
 	"bytes"
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	secp256k1 "gitlab.com/yawning/secp256k1-voi"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/modq"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -23,6 +25,20 @@ func toScalar(element modq.Element) *secp256k1.Scalar {
 
 func divideScalars(a, b *secp256k1.Scalar) *secp256k1.Scalar {
 	return secp256k1.NewScalar().Multiply(a, secp256k1.NewScalar().Invert(b))
+}
+
+// evaluateFactors returns scale times a'(x) or chi'(x) of the first VOLEs, at the party's x.
+func (p *Party) evaluateFactors(endpoint seat.Index, scale int) []modq.Element {
+	factors := make([]modq.Element, vole.Length*testBatch.Count)
+	new(chunk).addElements(factors, p.combineFactors(endpoint, cmp.Compare(scale, 0)))
+	for i := range factors {
+		factors[i] = factors[i].MultiplyAdd(uint8(max(scale, -scale)), modq.Element{})
+	}
+	return factors
+}
+
+func (p *Party) fillStream(zeros []byte, purpose byte, seed []byte) {
+	p.newStream(purpose, seed).XORKeyStream(zeros, zeros)
 }
 
 // getFactor returns a'(x) or chi'(x) of the first VOLE, at the x of member.

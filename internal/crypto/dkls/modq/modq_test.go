@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	secp256k1 "gitlab.com/yawning/secp256k1-voi"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 )
 
 var order, _ = new(big.Int).SetString("fffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141", 16)
@@ -39,6 +41,7 @@ func TestElementMatchesBigIntegers(t *testing.T) {
 		a, b := drawElement(random), drawElement(random)
 		x, y := convertToInteger(a), convertToInteger(b)
 		require.Equal(t, x.Cmp(order) < 0, a.IsCanonical())
+		requireCongruent(t, new(big.Int).Mul(x, y), a.Multiply(b))
 		if a.IsCanonical() && b.IsCanonical() {
 			requireCongruent(t, new(big.Int).Add(x, y), a.Add(b))
 			requireCongruent(t, new(big.Int).Sub(x, y), a.Subtract(b))
@@ -46,21 +49,6 @@ func TestElementMatchesBigIntegers(t *testing.T) {
 			a.CopyToScalar(&scalar)
 			requireCongruent(t, new(big.Int).SetBytes(scalar.Bytes()), a)
 		}
-	}
-}
-
-func TestCombineMatchesBigIntegers(t *testing.T) {
-	random := rand.New(rand.NewPCG(2, 2))
-	for range 50_000 {
-		var elements [5]Element
-		var v [5]*big.Int
-		for i := range elements {
-			elements[i] = drawElement(random)
-			v[i] = convertToInteger(elements[i])
-		}
-		combiner := NewCombiner(elements[3], elements[4])
-		expected := v[2].Add(v[2], v[0].Mul(v[0], v[3]))
-		requireCongruent(t, expected.Add(expected, v[1].Mul(v[1], v[4])), combiner.Combine(&elements[0], &elements[1], &elements[2]))
 	}
 }
 
@@ -72,39 +60,127 @@ func TestSmallMultiplesAndCarriesMatchBigIntegers(t *testing.T) {
 		requireCongruent(t, expected.Add(expected, convertToInteger(b)), a.MultiplyAdd(factor, b))
 		b.l3 >>= 1 + random.IntN(64)
 		expected.Lsh(convertToInteger(b), 64).Add(expected, convertToInteger(a))
-		requireCongruent(t, expected, PropagateCarries(a.l0, a.l1, a.l2, a.l3, b.l0, b.l1, b.l2, b.l3))
+		requireCongruent(t, expected, propagateCarries(a.l0, a.l1, a.l2, a.l3, b.l0, b.l1, b.l2, b.l3))
 	}
 }
 
-func TestMultiplySubtractMatchesBigIntegers(t *testing.T) {
-	random := rand.New(rand.NewPCG(5, 5))
-	for range 50_000 {
-		a, low, factor := drawElement(random), drawElement(random), []uint8{0, 1, 15, 255, uint8(random.Uint32())}[random.IntN(5)]
-		expected := new(big.Int).Mul(convertToInteger(a), big.NewInt(int64(factor)))
-		expected.Sub(expected, convertToInteger(low))
-		var high [4]uint64
-		for i := range high {
-			value := []int64{-127, -1, 0, 127, random.Int64N(255) - 127}[random.IntN(5)]
-			high[i] = uint64(value)
-			expected.Sub(expected, new(big.Int).Lsh(big.NewInt(value), uint(64*i+64)))
+// runOnEachPath runs check roundCount times with the portable code, and again with vectors if this build and CPU have them.
+func runOnEachPath(t *testing.T, roundCount int, check func(random *rand.Rand, round int)) {
+	defer func(original bool) { hasVectors = original }(hasVectors)
+	for _, hasVectors = range slices.Compact([]bool{false, hasVectors}) {
+		random := rand.New(rand.NewPCG(2, 2))
+		for round := range roundCount {
+			check(random, round)
 		}
-		requireCongruent(t, expected, a.MultiplySubtract(factor, &Unreduced{low.l0, low.l1, low.l2, low.l3, high[0], high[1], high[2], high[3]}))
+	}
+}
+
+var largestElement = Element{1<<64 - 1, 1<<64 - 1, 1<<64 - 1, 1<<64 - 1}
+
+// drawElements returns the largest operands in round 0.
+func drawElements(random *rand.Rand, round, count int) (elements []Element, factors []uint8) {
+	for range count {
+		elements, factors = append(elements, drawElement(random)), append(factors, []uint8{0, 1, 15, 255, uint8(random.Uint32())}[random.IntN(5)])
+	}
+	if round == 0 {
+		return slices.Repeat([]Element{largestElement}, count), slices.Repeat([]uint8{255}, count)
+	}
+	return elements, factors
+}
+
+func multiplyBySmall(a Element, factor int64) *big.Int {
+	return new(big.Int).Mul(convertToInteger(a), big.NewInt(factor))
+}
+
+func multiplyIntegers(a, b Element) *big.Int {
+	return new(big.Int).Mul(convertToInteger(a), convertToInteger(b))
+}
+
+func TestCombineMatchesBigIntegers(t *testing.T) {
+	runOnEachPath(t, 3200, func(random *rand.Rand, round int) {
+		const count = 2 * GroupSize
+		elements, factors := drawElements(random, round, 3*count+3)
+		x, y, z, coefficients := elements[:count], elements[count:], elements[2*count:], elements[3*count:]
+		for i := range count {
+			z[i] = z[i].MultiplyAdd(1, Element{})
+		}
+		if round == 0 {
+			// The multiples of -1 have the largest limbs.
+			coefficients[1], coefficients[2] = Element{l0: 1}, Element{l0: 1}
+		}
+		var combiner Combiner
+		var output [count * Size]byte
+		combiner.SetCoefficients(coefficients[0], coefficients[1], coefficients[2])
+		combiner.Combine(output[:], factors[:count], x, y, z)
+		for i := range count {
+			expected := multiplyBySmall(coefficients[0], int64(factors[i]))
+			expected.Sub(expected, multiplyIntegers(coefficients[1], x[i])).Sub(expected, multiplyIntegers(coefficients[2], y[i]))
+			requireCongruent(t, expected.Sub(expected, convertToInteger(z[i])), Load(output[i*Size:]))
+		}
+	})
+}
+
+func TestMultiplySubtractMatchesBigIntegers(t *testing.T) {
+	runOnEachPath(t, 6400, func(random *rand.Rand, round int) {
+		elements, factors := drawElements(random, round, 2*GroupSize)
+		var halves [2]blocks.Sums
+		var expected [GroupSize]*big.Int
+		for lane, low := range elements[GroupSize:] {
+			expected[lane] = multiplyBySmall(elements[lane], int64(factors[lane]))
+			expected[lane].Sub(expected[lane], convertToInteger(low))
+			for i, word := range []uint64{low.l0, low.l1, low.l2, low.l3} {
+				high := []int64{-127, -1, 0, 0, 127, random.Int64N(255) - 127}[random.IntN(6)]
+				halves[i/2].Low[2*lane+i%2], halves[i/2].High[2*lane+i%2] = word, uint64(high)
+				expected[lane].Sub(expected[lane], new(big.Int).Lsh(big.NewInt(high), uint(64*i+64)))
+			}
+		}
+		var output [GroupSize]Element
+		MultiplySubtract(&output, (*[GroupSize]Element)(elements), (*[GroupSize]uint8)(factors), &halves)
+		for lane := range output {
+			requireCongruent(t, expected[lane], output[lane])
+		}
+	})
+}
+
+func TestSumMultiplesMatchesBigIntegers(t *testing.T) {
+	for _, weights := range [][]int64{{1}, {-1}, {127}, {-127}, {64, -63}, {2, -3, 4, -5, 6, 8, 10, -12, 15, 20}} {
+		runOnEachPath(t, 300, func(random *rand.Rand, round int) {
+			const count = 2*GroupSize + 1
+			elements, _ := drawElements(random, round, (1+len(weights))*count)
+			sums, streams := slices.Clone(elements[:count]), make([]byte, len(weights)*count*Size)
+			for i, element := range elements[count:] {
+				element.Store(streams[i*Size:])
+			}
+			SumMultiples(sums, weights, streams)
+			for i := range sums {
+				expected := convertToInteger(elements[i])
+				for k, weight := range weights {
+					expected.Add(expected, multiplyBySmall(elements[(k+1)*count+i], weight))
+				}
+				requireCongruent(t, expected, sums[i])
+			}
+		})
 	}
 }
 
 func TestSumProductsMatchesBigIntegers(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 3))
-	for _, termCount := range append(slices.Repeat([]int{1, 2}, 20_000), 104, 20_000) {
-		var a, b []Element
-		var factors []uint8
-		expected, expectedSmall := new(big.Int), new(big.Int)
-		for j := range termCount {
-			a, b = append(a, drawElement(random)), append(b, drawElement(random))
-			expected.Add(expected, new(big.Int).Mul(convertToInteger(a[j]), convertToInteger(b[j])))
-			factors = append(factors, uint8(b[j].l0))
-			expectedSmall.Add(expectedSmall, new(big.Int).Mul(convertToInteger(a[j]), big.NewInt(int64(factors[j]))))
+	runOnEachPath(t, 5000, func(random *rand.Rand, round int) {
+		termCount := GroupSize
+		if round < 100 {
+			termCount = MaxProductCount
+		}
+		elements, factors := drawElements(random, round, 2*termCount)
+		a, b, expected, expectedSmall := elements[:termCount], elements[termCount:], new(big.Int), new(big.Int)
+		// With one small term, the total is near a multiple of q.
+		if round%2 == 1 {
+			clear(b)
+			b[0].l0 = 1
+		}
+		for j := range a {
+			expected.Add(expected, multiplyIntegers(a[j], b[j]))
+			expectedSmall.Add(expectedSmall, multiplyBySmall(a[j], int64(factors[j])))
 		}
 		requireCongruent(t, expectedSmall, SumSmallProducts(a, factors))
 		requireCongruent(t, expected, SumProducts(a, b))
-	}
+	})
 }

@@ -15,18 +15,9 @@ type PendingReceiver struct {
 	batch *softspoken.ReceiverBatch
 }
 
-// receiverWorkspace is the scratch memory of PendingReceiver.Finish.
-type receiverWorkspace struct {
-	trees
-	digits [digitCount]uint8
-	// values holds d*a - v for each digit d, if the sender is honest.
-	values digitValues
-	mu     checkValues
-}
-
 var (
 	receiverBatches    zeroedPool[softspoken.ReceiverBatch]
-	receiverWorkspaces zeroedPool[receiverWorkspace]
+	receiverWorkspaces zeroedPool[workspace]
 )
 
 // Start appends the request of a new VOLE to output.
@@ -41,13 +32,13 @@ func Start(output []byte, setup *softspoken.Receiver) (PendingReceiver, []byte, 
 
 // Finish checks the response, then draws the gadget's seed, and returns the
 // receiver's output. It erases p whatever the result, because a check may reveal digits.
-func (p *PendingReceiver) Finish(response []byte) (*Half, error) {
+func (p *PendingReceiver) Finish(response []byte) (Half, error) {
 	if p.batch == nil {
-		return nil, softspoken.ErrErased
+		return Half{}, softspoken.ErrErased
 	}
 	defer p.Erase()
 	if !isWellFormed(response) {
-		return nil, ErrMalformed
+		return Half{}, ErrMalformed
 	}
 	w := receiverWorkspaces.acquireValue()
 	defer receiverWorkspaces.releaseValue(w)
@@ -58,11 +49,11 @@ func (p *PendingReceiver) Finish(response []byte) (*Half, error) {
 		w.applyCorrections(response, group)
 	}
 	if !w.isConsistent(&p.batch.Transcript, response) {
-		return nil, ErrCheckFailed
+		return Half{}, ErrCheckFailed
 	}
 
 	// With a seed that the sender can compute from its response, it could select the factor.
-	result := &Half{}
+	result := Half{}
 	rand.Read(result.Key[:])
 	g := gadgets.Get().(*gadget)
 	defer gadgets.Put(g)
@@ -89,7 +80,7 @@ func isWellFormed(response []byte) bool {
 }
 
 // rebuildTrees sets the digits of a group, and every leaf but the one that each digit names.
-func (w *receiverWorkspace) rebuildTrees(batch *softspoken.ReceiverBatch, response []byte, group int) {
+func (w *workspace) rebuildTrees(batch *softspoken.ReceiverBatch, response []byte, group int) {
 	for level := range blocks.Depth {
 		choices := batch.GetChoices(getOTIndex(group, level))
 		blocks.SetMask(&w.digitMasks[level], choices)
@@ -109,25 +100,21 @@ func (w *receiverWorkspace) rebuildTrees(batch *softspoken.ReceiverBatch, respon
 }
 
 // applyCorrections sets values to d*(sum of r_x + correction) - sum of x*r_x, in which r_d cancels.
-func (w *receiverWorkspace) applyCorrections(response []byte, group int) {
+func (w *workspace) applyCorrections(response []byte, group int) {
 	w.permuteNodes(len(w.nodes))
 	for i := range w.values {
 		w.sumLeaves(group, i)
-		for lane := range blocks.LaneCount {
-			digit, sum := group*blocks.LaneCount+lane, getLaneSum(&w.weighted, lane)
-			w.values[i][digit] = modq.Load(getCorrection(response, digit, i)).MultiplySubtract(w.digits[digit], &sum)
+		for lane := range w.corrections {
+			w.corrections[lane] = modq.Load(getCorrection(response, group*blocks.LaneCount+lane, i))
 		}
+		w.setValues(group, i)
 	}
 }
 
-// isConsistent is check 3: d*eta - L(d*a - v) is the sender's L(v) for each digit d.
-func (w *receiverWorkspace) isConsistent(transcript *[32]byte, response []byte) bool {
-	challenge, combiner := deriveChallenge(transcript, response)
-	eta := modq.Load(response[proofOffset:])
-	for digit, d := range w.digits[:] {
-		eta.MultiplyAdd(d, modq.Element{}.Subtract(combineRow(&combiner, &w.values, digit))).Store(w.mu[digit*modq.Size:])
-	}
-	digest := w.mu.computeDigest(&challenge)
+// isConsistent is check 3.
+func (w *workspace) isConsistent(transcript *[32]byte, response []byte) bool {
+	challenge, thetas := deriveChallenge(transcript, response)
+	digest := w.computeMu(&challenge, &thetas, modq.Load(response[proofOffset:]))
 	return subtle.ConstantTimeCompare(digest[:], response[proofOffset+modq.Size:]) == 1
 }
 

@@ -179,7 +179,7 @@ func TestBothPartiesMatchTheReference(t *testing.T) {
 		require.NoError(t, err)
 		sent, err := new(w.savePending()).Finish(&received.Key)
 		require.NoError(t, err)
-		require.Equal(t, reference.computeOutput(t, &received.Key), sent)
+		require.Equal(t, *reference.computeOutput(t, &received.Key), sent)
 		factor := sumWithGadget(t, &received.Key, func(digit int) *big.Int { return big.NewInt(digits[digit]) })
 		require.Equal(t, factor.Bytes(), received.Factors[0].Bytes())
 		require.True(t, areProductShares(sent, received))

@@ -60,7 +60,7 @@ func TestSenderWithAWrongCorrectionPassesOnlyForItsGuess(t *testing.T) {
 		require.NoError(t, sender.Extend(request, &w.batch))
 		w.writeCorrections(response)
 		modq.Load(getCorrection(response, digit, i)).Subtract(one).Store(getCorrection(response, digit, i))
-		w.weighted[i][digit] = one.MultiplyAdd(uint8(guess), w.weighted[i][digit])
+		w.values[i][digit] = w.values[i][digit].Subtract(one.MultiplyAdd(uint8(guess), modq.Element{}))
 		w.writeProof(response)
 
 		isGuessed := readDigit(&pending, digit) == guess
@@ -100,7 +100,7 @@ func TestSenderWithAnInconsistentTreePassesOnlyBelowTheAlteredNode(t *testing.T)
 			require.Equal(t, isGuessed, err == nil)
 			if isGuessed {
 				passCount++
-				require.True(t, areProductShares(cheater.computeOutput(t, &received.Key), received))
+				require.True(t, areProductShares(*cheater.computeOutput(t, &received.Key), received))
 			}
 		}
 		requirePassRate(t, 1/float64(int(1)<<alteredLevel), passCount, trialCount)

@@ -16,18 +16,16 @@ type PendingSender struct {
 }
 
 type senderSecrets struct {
-	inputs   [Length]modq.Element
-	weighted [Length][digitCount]modq.Element
+	values [Length][digitCount]modq.Element
+	inputs [Length]modq.Element
 }
 
 // senderWorkspace is the scratch memory of Respond.
 type senderWorkspace struct {
-	trees
-	batch    softspoken.SenderBatch
-	random   [rowSize + saltSize]byte
-	inputs   row
-	weighted digitValues
-	mu       checkValues
+	batch softspoken.SenderBatch
+	workspace
+	random [rowSize + saltSize]byte
+	inputs row
 }
 
 var (
@@ -68,46 +66,47 @@ func (w *senderWorkspace) writeCorrections(response []byte) {
 		w.permuteNodes(len(w.nodes))
 		for i := range w.inputs {
 			w.sumLeaves(group, i)
-			for lane := range blocks.LaneCount {
-				digit, total, sum := group*blocks.LaneCount+lane, getLaneSum(&w.totals, lane), getLaneSum(&w.trees.weighted, lane)
-				w.inputs[i].MultiplySubtract(1, &total).Store(getCorrection(response, digit, i))
-				w.weighted[i][digit] = modq.PropagateCarries(sum.Low0, sum.Low1, sum.Low2, sum.Low3, sum.High0, sum.High1, sum.High2, sum.High3)
+			w.setValues(group, i)
+			for lane := range w.corrections {
+				w.corrections[lane] = w.inputs[i]
+			}
+			modq.MultiplySubtract(&w.corrections, &w.corrections, &[blocks.LaneCount]uint8{1, 1, 1, 1, 1, 1, 1, 1}, &w.totals)
+			for lane := range w.corrections {
+				w.corrections[lane].Store(getCorrection(response, group*blocks.LaneCount+lane, i))
 			}
 		}
 	}
 }
 
 func (w *senderWorkspace) writeProof(response []byte) {
-	challenge, combiner := deriveChallenge(&w.batch.Transcript, response)
-	combiner.Combine(&w.inputs[0], &w.inputs[1], &w.inputs[2]).Store(response[proofOffset:])
-	for digit := range digitCount {
-		combineRow(&combiner, &w.weighted, digit).Store(w.mu[digit*modq.Size:])
-	}
-	digest := w.mu.computeDigest(&challenge)
+	challenge, thetas := deriveChallenge(&w.batch.Transcript, response)
+	eta := thetas[0].Multiply(w.inputs[0]).Add(thetas[1].Multiply(w.inputs[1])).Add(w.inputs[2])
+	eta.Store(response[proofOffset:])
+	digest := w.computeMu(&challenge, &thetas, eta)
 	copy(response[proofOffset+modq.Size:], digest[:])
 }
 
 func (w *senderWorkspace) savePending() PendingSender {
 	secrets := senderSecretPool.acquireValue()
 	copy(secrets.inputs[:], w.inputs[:])
-	copy(secrets.weighted[:], w.weighted[:])
+	copy(secrets.values[:], w.values[:])
 	return PendingSender{secrets: secrets}
 }
 
 // Finish returns the sender's output for the receiver's seed, which may be any
 // value. It erases p, because the inputs are one-time pads.
-func (p *PendingSender) Finish(seed *Seed) (*Half, error) {
+func (p *PendingSender) Finish(seed *Seed) (Half, error) {
 	if p.secrets == nil {
-		return nil, softspoken.ErrErased
+		return Half{}, softspoken.ErrErased
 	}
 	defer p.Erase()
 	g := gadgets.Get().(*gadget)
 	defer gadgets.Put(g)
 	g.expandSeed(seed)
-	result := &Half{Key: *seed}
+	result := Half{Key: *seed}
 	for i := range Length {
 		p.secrets.inputs[i].CopyToScalar(&result.Factors[i])
-		modq.SumProducts(g.elements[:], p.secrets.weighted[i][:]).CopyToScalar(&result.Shares[i])
+		modq.Element{}.Subtract(modq.SumProducts(g.elements[:], p.secrets.values[i][:])).CopyToScalar(&result.Shares[i])
 	}
 	return result, nil
 }

@@ -2,7 +2,6 @@ package vole
 
 import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/modq"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 )
 
@@ -69,14 +68,5 @@ func (t *trees) sumLeaves(group, i int) {
 	for half := range 2 {
 		t.hashNodes(t.nodes[:], t.getTweak(group, blocks.Depth+2*i+half))
 		blocks.AddLeaves(&t.nodes, &t.digitMasks, &t.totals[half], &t.weighted[half])
-	}
-}
-
-// getLaneSum returns the integer whose two halves are the blocks of one lane.
-func getLaneSum(halves *[2]blocks.Sums, lane int) modq.Unreduced {
-	a, b, i := &halves[0], &halves[1], uint(lane)%blocks.LaneCount*2
-	return modq.Unreduced{
-		Low0: a.Low[i], Low1: a.Low[i+1], Low2: b.Low[i], Low3: b.Low[i+1],
-		High0: a.High[i], High1: a.High[i+1], High2: b.High[i], High3: b.High[i+1],
 	}
 }

@@ -55,6 +55,9 @@ const (
 	ResponseSize = proofOffset + modq.Size + 32
 )
 
+// This does not compile if the gadget is too long for package modq.
+const _ uint = modq.MaxProductCount - digitCount
+
 // The errors of PendingReceiver.Finish.
 var (
 	ErrMalformed   = errors.New("VOLE response has a wrong length or a non-canonical element")
@@ -106,22 +109,39 @@ func getCorrection(response []byte, digit, i int) []byte {
 }
 
 // deriveChallenge returns the digest of the OT transcript and of the response
-// before its proof, and the function theta_0*x + theta_1*y + z that it selects.
-func deriveChallenge(transcript *[32]byte, response []byte) ([32]byte, modq.Combiner) {
-	challenge := oracle.HashBulk("vole/challenge", transcript, response[:proofOffset])
-	theta0, theta1 := oracle.Hash("vole/theta", challenge[:], []byte{0}), oracle.Hash("vole/theta", challenge[:], []byte{1})
-	return challenge, modq.NewCombiner(modq.Load(theta0[:]), modq.Load(theta1[:]))
+// before its proof, and the coefficients of L(x) = theta_0*x_0 + theta_1*x_1 + x_2 that it selects.
+func deriveChallenge(transcript *[32]byte, response []byte) (challenge [32]byte, thetas [Length]modq.Element) {
+	challenge = oracle.HashBulk("vole/challenge", transcript, response[:proofOffset])
+	for i := range thetas {
+		theta := oracle.Hash("vole/theta", challenge[:], []byte{byte(i)})
+		thetas[i] = modq.Load(theta[:])
+	}
+	return challenge, thetas
 }
 
-func combineRow(combiner *modq.Combiner, values *digitValues, digit int) modq.Element {
-	return combiner.Combine(&values[0][digit], &values[1][digit], &values[2][digit])
+// workspace is the scratch memory that both parties need. The sender computes as a receiver whose digits are zero.
+type workspace struct {
+	trees
+	// values holds d*a - v for each digit d, if the sender is honest.
+	values digitValues
+	// corrections holds one element of each digit of a group.
+	corrections [blocks.LaneCount]modq.Element
+	mu          [digitCount * modq.Size]byte
+	combiner    modq.Combiner
+	digits      [digitCount]uint8
 }
 
-// checkValues holds the encoding of one element per digit.
-type checkValues [digitCount * modq.Size]byte
+// setValues sets element i of a group's values to d*correction - weighted, after sumLeaves.
+func (w *workspace) setValues(group, i int) {
+	first := group * blocks.LaneCount
+	modq.MultiplySubtract((*[blocks.LaneCount]modq.Element)(w.values[i][first:]), &w.corrections, (*[blocks.LaneCount]uint8)(w.digits[first:]), &w.weighted)
+}
 
-func (mu *checkValues) computeDigest(challenge *[32]byte) [32]byte {
-	return oracle.Hash("vole/mu", challenge[:], mu[:])
+// computeMu returns the digest of d*eta - L(d*a - v), which is L(v), for all digits d.
+func (w *workspace) computeMu(challenge *[32]byte, thetas *[Length]modq.Element, eta modq.Element) [32]byte {
+	w.combiner.SetCoefficients(eta, thetas[0], thetas[1])
+	w.combiner.Combine(w.mu[:], w.digits[:], w.values[0][:], w.values[1][:], w.values[2][:])
+	return oracle.Hash("vole/mu", challenge[:], w.mu[:])
 }
 
 // gadget is the public vector that combines the digits.

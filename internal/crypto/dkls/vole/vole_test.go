@@ -34,7 +34,7 @@ func exchangeMessages(t testing.TB, sender *softspoken.Sender, receiver *softspo
 }
 
 // areProductShares reports whether the outputs satisfy the relation of a VOLE.
-func areProductShares(sent *Half, received *Half) bool {
+func areProductShares(sent, received Half) bool {
 	for i := range Length {
 		sum := secp256k1.NewScalar().Add(&sent.Shares[i], &received.Shares[i])
 		if secp256k1.NewScalar().Multiply(&sent.Factors[i], &received.Factors[0]).Equal(sum) == 0 {
