@@ -20,19 +20,18 @@ const paddedBlockCount = (combAdditionCount + lanes.Count - 1) / lanes.Count * l
 
 // laneComb is the comb of the generator. Its spacing is 1, so it needs no doubling.
 // The padding repeats the first block, whose first entry is added and subtracted equally often.
-type laneComb [paddedBlockCount]lanes.AffineTable
+type laneComb [paddedBlockCount]lanes.Table
 
 // This does not compile if the padding is odd.
 const _ uint = -(combAdditionCount % 2)
 
-// laneWorkspace is zero between two multiplications, except for the public tables.
+// laneWorkspace is zero between two multiplications, except for the public addends.
 type laneWorkspace struct {
 	secrets struct {
 		sum, entry lanes.Point
-		digits     [max(combAdditionCount, 2*windowCount)]lanes.Digits
+		digits     [combAdditionCount]lanes.Digits
 	}
-	multiples [windowSize + 1]lanes.Point
-	addends   [2][oddMultipleCount]lanes.Addends
+	addends [2][oddMultipleCount]lanes.Addends
 }
 
 var (
@@ -93,13 +92,12 @@ func setIdentities(c ID, p *lanes.Point) {
 	}
 }
 
-// addLanes adds up the lanes that are equal modulo resultCount, which divides lanes.Count, and returns to scalar code.
-func (w *laneWorkspace) addLanes(formulas *lanes.Curve, resultCount int) {
+// addLanes adds up the lanes of sum that are equal modulo resultCount, which divides lanes.Count.
+func addLanes(formulas *lanes.Curve, sum, scratch *lanes.Point, resultCount int) {
 	for distance := lanes.Count / 2; distance >= resultCount; distance /= 2 {
-		formulas.RotateLanes(&w.secrets.entry, &w.secrets.sum, distance)
-		formulas.Add(&w.secrets.sum, &w.secrets.sum, &w.secrets.entry)
+		formulas.RotateLanes(scratch, sum, distance)
+		formulas.Add(sum, sum, scratch)
 	}
-	lanes.Finish()
 }
 
 func (w *laneWorkspace) release() {
@@ -149,10 +147,11 @@ func multiplyBasesInLanes(points []Point, scalars []Scalar) {
 	formulas, comb, sum, entry := laneCurves[c], laneCombs[c](), &w.secrets.sum, &w.secrets.entry
 	setIdentities(c, sum)
 	for step := range stepCount {
-		formulas.LookupAffine(entry, comb[step*blocksPerStep:][:blocksPerStep], &w.secrets.digits[step])
+		formulas.Lookup(entry[:formulas.CoordinateCount-1], comb[step*blocksPerStep:][:blocksPerStep], &w.secrets.digits[step])
 		formulas.AddAffine(sum, sum, entry)
 	}
-	w.addLanes(formulas, runLength)
+	addLanes(formulas, sum, entry, runLength)
+	lanes.Finish()
 	for i := range scalars {
 		points[i].setFromLane(c, sum, i)
 	}
@@ -163,48 +162,6 @@ func multiplyBasesInLanes(points []Point, scalars []Scalar) {
 func (d *combDigits) getAdjacentEntry(block int) (index, isNegative uint64) {
 	firstBit := uint(block * combToothCount)
 	return splitTeeth((d[firstBit/64]>>(firstBit%64) | d[firstBit/64+1]<<1<<(63-firstBit%64)) % (1 << combToothCount))
-}
-
-// sumProductsInLanes is SumProducts with one term per lane. Its time depends on no scalar.
-func (p *Point) sumProductsInLanes(scalars []Scalar, points []Point) {
-	w := laneWorkspaces.Get().(*laneWorkspace)
-	table, sum, entry := &w.multiples, &w.secrets.sum, &w.secrets.entry
-	table[0], table[1] = lanes.Point{}, lanes.Point{}
-	for _, identities := range []*lanes.Point{&table[0], &table[1], sum} {
-		setIdentities(Secp256k1, identities)
-	}
-	for lane := range points {
-		requireSecp256k1(scalars[lane].id, points[lane].id)
-		for i, coordinate := range [...]*field.Element{&points[lane].secp.x, &points[lane].secp.y, &points[lane].secp.z} {
-			lanes.Secp256k1.SetLane(&table[1][i], lane, coordinate)
-		}
-		parts := splitScalar(&scalars[lane])
-		for i := range windowCount * len(parts) {
-			magnitude, isNegative := parts[i%len(parts)].getDigit(i / len(parts) * windowWidth)
-			w.secrets.digits[i].Indexes[lane], w.secrets.digits[i].Signs[lane] = int64(magnitude), int64(isNegative)
-		}
-		eraseValue(&parts)
-	}
-	for i := 2; i < len(table); i++ {
-		if i%2 == 0 {
-			lanes.DoubleSecp256k1(&table[i], &table[i/2])
-		} else {
-			lanes.Secp256k1.Add(&table[i], &table[i-1], &table[1])
-		}
-	}
-	for window := windowCount - 1; window >= 0; window-- {
-		lanes.LookupSecp256k1(entry, table[:], &w.secrets.digits[2*window])
-		lanes.Secp256k1.Add(sum, sum, entry)
-		lanes.LookupSecp256k1(entry, table[:], &w.secrets.digits[2*window+1])
-		lanes.MultiplyByLambda(entry)
-		lanes.Secp256k1.Add(sum, sum, entry)
-		for i := 0; i < windowWidth && window > 0; i++ {
-			lanes.DoubleSecp256k1(sum, sum)
-		}
-	}
-	w.addLanes(lanes.Secp256k1, 1)
-	p.setFromLane(Secp256k1, sum, 0)
-	w.release()
 }
 
 // multiplyPacked is MultiplyVarTime on packed points.
@@ -242,11 +199,16 @@ func (p *Point) multiplyPacked(scalar *Scalar, a *Point) {
 			}
 		}
 	}
+	p.setFromPacked(c, sum)
+	w.release()
+}
+
+// setFromPacked returns to scalar code.
+func (p *Point) setFromPacked(c ID, source *lanes.Element) {
 	lanes.Finish()
 	var values coordinates
-	for i := range formulas.CoordinateCount {
-		values[i] = formulas.GetLane(sum, i)
+	for i := range laneCurves[c].CoordinateCount {
+		values[i] = laneCurves[c].GetLane(source, i)
 	}
 	p.setCoordinates(c, &values)
-	w.release()
 }

@@ -33,7 +33,8 @@ func TestLanesMatchThePortablePath(t *testing.T) {
 				curve.MultiplyBases(results, scalars)
 				results[count].MultiplyVarTime(&scalars[0], &points[0])
 				if results[count+1].SetIdentity(c); c == curve.Secp256k1 {
-					results[count+1].SumProducts(scalars, points[:min(count, curve.MaxProductCount)], 0)
+					termCount := min(count, curve.MaxProductCount)
+					results[count+1].SumProducts(scalars, points[:termCount], min(termCount, round%(curve.MaxPublicProductCount+1)))
 				}
 				for i := range results {
 					encodings = append(encodings, results[i].AppendUncompressed(nil))

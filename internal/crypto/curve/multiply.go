@@ -55,7 +55,7 @@ func (p *Point) Multiply(scalar *Scalar, a *Point) *Point {
 // share their doublings. The time depends on the last publicCount scalars, which must be public, and on no other. The points must be public too.
 func (p *Point) SumProducts(scalars []Scalar, points []Point, publicCount int) *Point {
 	if hasLanes {
-		erase.CallFrequent(func() { p.sumProductsInLanes(scalars, points) })
+		erase.CallFrequent(func() { p.sumProductsInLanes(scalars, points, publicCount) })
 		return p
 	}
 	return p.sumProductsOneByOne(scalars, points, publicCount)

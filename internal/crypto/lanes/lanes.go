@@ -111,4 +111,18 @@ func (c *Curve) RotateLanes(r, p *Point, distance int) {
 	}
 }
 
+// PackLane sets r to the packed form of one lane of p, which is on secp256k1.
+func PackLane(r *Element, p *Point, lane int) {
+	// The two permutations move x and y to lanes 0 and 1, and then z to lane 2.
+	offset := archsimd.BroadcastUint64x8(uint64(lane))
+	first := archsimd.LoadUint64x8Array(&packingLanes[0]).Add(offset)
+	second := archsimd.LoadUint64x8Array(&packingLanes[1]).Add(offset.And(archsimd.LoadUint64x8Array(&packingLanes[2])))
+	for j := range r {
+		archsimd.LoadInt64x8Array(&p[0][j]).ConcatPermute(archsimd.LoadInt64x8Array(&p[1][j]), first).
+			ConcatPermute(archsimd.LoadInt64x8Array(&p[2][j]), second).StoreArray(&r[j])
+	}
+}
+
+var packingLanes = [...][Count]uint64{{0, Count}, {0, 1, Count}, {2: Count - 1}}
+
 var laneNumbers = [Count]int64{0, 1, 2, 3, 4, 5, 6, 7}

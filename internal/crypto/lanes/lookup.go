@@ -8,17 +8,18 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
 )
 
-// The lookups read every entry, and select with AND and OR. A mask register would become
+// A lookup reads every entry, and selects with AND and OR. A mask register would become
 // a masked load, whose memory accesses may depend on the mask.
 
 // Digits holds, for each lane, a secret index, and a mask that is all ones if the entry is to be negated.
+// The index -1 selects the identity from a Table of projective points.
 type Digits struct{ Indexes, Signs [Count]int64 }
 
-// AffineTable holds field.TableSize affine addends by coordinate, limb and index.
-type AffineTable [3][limbCount][field.TableSize / Count][Count]int64
+// Table holds field.TableSize affine addends, or projective points of secp256k1, by coordinate, limb and index.
+type Table [3][limbCount][field.TableSize / Count][Count]int64
 
 // SetEntry stores one coordinate of the entry of t at a public index.
-func (c *Curve) SetEntry(t *AffineTable, index, coordinate int, x *field.Element) {
+func (c *Curve) SetEntry(t *Table, index, coordinate int, x *field.Element) {
 	for i, limb := range c.splitLimbs(x) {
 		t[coordinate][i][index/Count][index%Count] = limb
 	}
@@ -33,28 +34,28 @@ func (e *Element) storeSigned(x0, x1, x2, x3, x4, signs archsimd.Int64x8) {
 	x4.Xor(signs).Sub(signs).StoreArray(&e[4])
 }
 
-func (c *Curve) loadSigns(digits *Digits, coordinate int) (signs archsimd.Int64x8) {
-	if c.isOdd[coordinate] {
-		signs = archsimd.LoadInt64x8Array(&digits.Signs)
-	}
-	return signs
-}
-
-// maskCrossing is all ones in the lanes where offsets is at least 0 and next is below 0.
+// maskCrossing is all ones in the lanes where offsets is at least 0 and the smaller next is below 0.
+// Go 1.27.3 swaps the operands of AndNot when it merges that with other logic, so no vector code uses AndNot.
 func maskCrossing(offsets, next archsimd.Int64x8) archsimd.Int64x8 {
-	return next.AndNot(offsets).ShiftAllRight(63)
+	return next.Xor(offsets).ShiftAllRight(63)
 }
 
-func selectLimb(entries *[field.TableSize / Count][Count]int64, indexes archsimd.Uint64x8) archsimd.Int64x8 {
-	return archsimd.LoadInt64x8Array(&entries[0]).ConcatPermute(archsimd.LoadInt64x8Array(&entries[1]), indexes)
+func selectLimb(entries *[field.TableSize / Count][Count]int64, indexes archsimd.Int64x8) archsimd.Int64x8 {
+	return archsimd.LoadInt64x8Array(&entries[0]).ConcatPermute(archsimd.LoadInt64x8Array(&entries[1]), indexes.ToBits())
 }
 
-// LookupAffine sets each lane of r to its entry. The tables, whose number divides Count, each serve an equal run of lanes.
-func (c *Curve) LookupAffine(r *Point, tables []AffineTable, digits *Digits) {
-	indexes, runLength := archsimd.LoadInt64x8Array(&digits.Indexes).ToBits(), archsimd.BroadcastInt64x8(int64(Count/len(tables)))
-	for i := range c.CoordinateCount - 1 {
-		var x0, x1, x2, x3, x4 archsimd.Int64x8
-		offsets := archsimd.LoadInt64x8Array(&laneNumbers)
+// Lookup sets the first coordinates of each lane of r to its entry. The tables, whose number divides Count, each serve an equal run of lanes.
+func (c *Curve) Lookup(r []Element, tables []Table, digits *Digits) {
+	indexes, runLength := archsimd.LoadInt64x8Array(&digits.Indexes), archsimd.BroadcastInt64x8(int64(Count/len(tables)))
+	for i := range r {
+		var x0, x1, x2, x3, x4, signs, isCleared archsimd.Int64x8
+		// The identity is (0, y, 0) for any y other than 0, which no point of secp256k1 has.
+		if c.isOdd[i] {
+			signs = archsimd.LoadInt64x8Array(&digits.Signs)
+		} else {
+			isCleared = indexes.ShiftAllRight(63)
+		}
+		offsets := archsimd.LoadInt64x8Array(&laneNumbers).Or(isCleared)
 		for j := range tables {
 			next := offsets.Sub(runLength)
 			mask, limbs := maskCrossing(offsets, next), &tables[j][i]
@@ -62,23 +63,34 @@ func (c *Curve) LookupAffine(r *Point, tables []AffineTable, digits *Digits) {
 			x2, x3 = x2.Or(selectLimb(&limbs[2], indexes).And(mask)), x3.Or(selectLimb(&limbs[3], indexes).And(mask))
 			x4, offsets = x4.Or(selectLimb(&limbs[4], indexes).And(mask)), next
 		}
-		r[i].storeSigned(x0, x1, x2, x3, x4, c.loadSigns(digits, i))
+		r[i].storeSigned(x0, x1, x2, x3, x4, signs)
 	}
 }
 
-// LookupSecp256k1 sets each lane of r to the same lane of the entry at its index.
-func LookupSecp256k1(r *Point, table []Point, digits *Digits) {
-	one := archsimd.BroadcastInt64x8(1)
-	for i := range Secp256k1.CoordinateCount {
-		var x0, x1, x2, x3, x4 archsimd.Int64x8
-		offsets := archsimd.LoadInt64x8Array(&digits.Indexes)
-		for j := range table {
-			next := offsets.Sub(one)
-			mask, limbs := maskCrossing(offsets, next), &table[j][i]
-			x0, x1 = x0.Or(archsimd.LoadInt64x8Array(&limbs[0]).And(mask)), x1.Or(archsimd.LoadInt64x8Array(&limbs[1]).And(mask))
-			x2, x3 = x2.Or(archsimd.LoadInt64x8Array(&limbs[2]).And(mask)), x3.Or(archsimd.LoadInt64x8Array(&limbs[3]).And(mask))
-			x4, offsets = x4.Or(archsimd.LoadInt64x8Array(&limbs[4]).And(mask)), next
+// SplitLanes sets each of tables to the same lane of points, which are on secp256k1.
+func SplitLanes(tables *[Count]Table, points *[field.TableSize]Point) {
+	// Three rounds of separating the even from the odd lanes transpose 8 vectors.
+	evenLanes := archsimd.LoadInt64x8Array(&laneNumbers).ShiftAllLeft(1).ToBits()
+	oddLanes := evenLanes.Add(archsimd.BroadcastUint64x8(1))
+	for i := range len(Table{}) {
+		for j := range limbCount {
+			for k := range field.TableSize / Count {
+				load := func(index int) archsimd.Int64x8 { return archsimd.LoadInt64x8Array(&points[k*Count+index][i][j]) }
+				x0, x1, x2, x3, x4, x5, x6, x7 := load(0), load(1), load(2), load(3), load(4), load(5), load(6), load(7)
+				for range 3 {
+					x0, x1, x2, x3, x4, x5, x6, x7 = x0.ConcatPermute(x1, evenLanes), x2.ConcatPermute(x3, evenLanes), x4.ConcatPermute(x5, evenLanes), x6.ConcatPermute(x7, evenLanes),
+						x0.ConcatPermute(x1, oddLanes), x2.ConcatPermute(x3, oddLanes), x4.ConcatPermute(x5, oddLanes), x6.ConcatPermute(x7, oddLanes)
+				}
+				store := func(lane int, x archsimd.Int64x8) { x.StoreArray(&tables[lane][i][j][k]) }
+				store(0, x0)
+				store(1, x1)
+				store(2, x2)
+				store(3, x3)
+				store(4, x4)
+				store(5, x5)
+				store(6, x6)
+				store(7, x7)
+			}
 		}
-		r[i].storeSigned(x0, x1, x2, x3, x4, Secp256k1.loadSigns(digits, i))
 	}
 }
