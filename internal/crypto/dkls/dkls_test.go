@@ -195,7 +195,7 @@ func TestSplitViewOfTheNonceReleasesNoPartial(t *testing.T) {
 	s := g.newSession(g.newStatement(firstSigners))
 	s.precomputeSecrets()
 	s.runCommitRound()
-	clone, err := NewSigner(s.statement, 3, &g.shares[3], GenerateNonces(&s.statement.Group, 3, 1)[0])
+	clone, err := startSigner(s.statement, 3, &g.shares[3], GenerateNonces(&s.statement.Group, 3)[0])
 	require.NoError(t, err)
 	s.commitments[0][3] = clone.GetCommitment()
 	pairs := s.pairs[3]
@@ -225,7 +225,7 @@ func TestSignerRunsOnceAndErasesItsSecrets(t *testing.T) {
 	_, err := g.signStatement(g.newStatement(firstSigners), func(s *testSession, round int) {
 		if round == 1 {
 			pair = s.pairs[0][1]
-			_, err := NewSigner(s.statement, 0, &g.shares[0], s.nonces[0])
+			_, err := startSigner(s.statement, 0, &g.shares[0], s.nonces[0])
 			require.ErrorContains(t, err, "the nonce is spent")
 		}
 		if round != 2 {
@@ -256,9 +256,9 @@ func TestNewSignerRejectsInvalidStatements(t *testing.T) {
 		"tweak":        func(s *transcript.Statement) { s.Tweak = [32]byte(bytes.Repeat([]byte{0xff}, 32)) },
 	} {
 		statement := g.newStatement(firstSigners)
-		nonce := GenerateNonces(&statement.Group, 0, 1)[0]
+		nonce := GenerateNonces(&statement.Group, 0)[0]
 		alter(statement)
-		_, err := NewSigner(statement, 0, &g.shares[0], nonce)
+		_, err := startSigner(statement, 0, &g.shares[0], nonce)
 		require.Error(t, err, name)
 		require.Zero(t, *nonce, name)
 	}

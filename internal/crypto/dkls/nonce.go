@@ -3,6 +3,7 @@ package dkls
 import (
 	"crypto/rand"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
@@ -19,21 +20,27 @@ type Nonce struct {
 	salt   [32]byte
 }
 
-// GenerateNonces returns count nonces of seat self, for statements of the given group.
-func GenerateNonces(group *[32]byte, self seat.Index, count int) []*Nonce {
-	nonces, secrets, points := make([]*Nonce, count), make([]curve.Scalar, count), make([]curve.Point, count)
-	defer clear(secrets)
-	defer clear(points)
-	for i := range secrets {
-		secrets[i].SetRandom(curve.Secp256k1)
-	}
-	curve.MultiplyBases(points, secrets)
-	curve.NormalizePoints(points)
+// GenerateNonces returns curve.BatchSize nonces of seat self, for statements of the given group. It erases its own stack.
+func GenerateNonces(group *[32]byte, self seat.Index) (nonces [curve.BatchSize]*Nonce) {
 	for i := range nonces {
-		nonce := &Nonce{secret: secrets[i], point: points[i].EncodeSEC1()}
-		rand.Read(nonce.salt[:])
-		nonces[i], nonce.Commitment = nonce, commitToNonce(group, self, &nonce.point, &nonce.salt)
+		nonces[i] = new(Nonce)
 	}
+	erase.CallFrequent(func() {
+		var secrets [len(nonces)]curve.Scalar
+		var points [len(nonces)]curve.Point
+		defer clear(secrets[:])
+		defer clear(points[:])
+		for i := range secrets {
+			secrets[i].SetRandom(curve.Secp256k1)
+		}
+		curve.MultiplyBases(points[:], secrets[:])
+		curve.NormalizePoints(points[:])
+		for i, nonce := range nonces {
+			nonce.secret, nonce.point = secrets[i], points[i].EncodeSEC1()
+			rand.Read(nonce.salt[:])
+			nonce.Commitment = commitToNonce(group, self, &nonce.point, &nonce.salt)
+		}
+	})
 	return nonces
 }
 

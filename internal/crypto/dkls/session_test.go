@@ -97,18 +97,18 @@ func (s *testSession) precomputeSecrets() {
 		require.NoError(s.t, err)
 		sent, err := responded.Finish(&received.Key)
 		require.NoError(s.t, err)
-		s.pairs[to][from].Received, s.pairs[to][from].ReceivedKey = received, received.Key
-		s.pairs[from][to].Sent, s.pairs[from][to].SentKey = sent, received.Key
+		s.pairs[to][from].Received, s.pairs[to][from].ReceivedKey = &received, received.Key
+		s.pairs[from][to].Sent, s.pairs[from][to].SentKey = &sent, received.Key
 	})
 	for signer := range s.statement.Signers.All() {
-		s.nonces[signer] = GenerateNonces(&s.statement.Group, signer, 1)[0]
+		s.nonces[signer] = GenerateNonces(&s.statement.Group, signer)[0]
 	}
 }
 
 func (s *testSession) runCommitRound() {
 	for from := range s.statement.Signers.All() {
 		var err error
-		s.signers[from], err = NewSigner(s.statement, from, &s.shares[from], s.nonces[from])
+		s.signers[from], err = startSigner(s.statement, from, &s.shares[from], s.nonces[from])
 		require.NoError(s.t, err)
 	}
 	visitPairs(s.statement.Signers, func(from, to seat.Index) { s.commitments[to][from] = s.signers[from].GetCommitment() })
@@ -133,7 +133,7 @@ func (s *testSession) runFinishRound() error {
 		if err != nil {
 			return err
 		}
-		s.partials[signer] = *partial
+		s.partials[signer] = partial
 	}
 	return nil
 }
@@ -156,3 +156,8 @@ func (g *testGroup) signStatement(statement *transcript.Statement, alter func(s 
 }
 
 func keepMessages(*testSession, int) {}
+
+func startSigner(statement *transcript.Statement, self seat.Index, share *[32]byte, nonce *Nonce) (*Signer, error) {
+	signer := new(Signer)
+	return signer, signer.Start(statement, self, share, nonce)
+}

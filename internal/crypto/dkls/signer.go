@@ -2,7 +2,7 @@
 // Lee and shelat (DKLs23, ePrint 2023/765, Protocol 3.6) on secp256k1, with the
 // output checks of Segev (ePrint 2026/929). It does no I/O.
 //
-// Each signer calls GenerateNonces, NewSigner, Open and Finish in that order, and anyone
+// Each signer calls GenerateNonces, Start, Open and Finish in that order, and anyone
 // calls transcript.Combine. Each ordered pair of signers consumes one VOLE of package
 // vole or assisted. docs/ecdsa.md specifies the protocol and lists every departure from the papers.
 package dkls
@@ -67,7 +67,7 @@ func (p *Pair) Erase() {
 	*p = Pair{}
 }
 
-// Signer is one member's state in one session. A failed round erases it.
+// Signer is one member's state in one session. A failed round erases it. No round allocates, because each allocation under package erase is slow.
 type Signer struct {
 	round          round
 	self           seat.Index
@@ -87,20 +87,20 @@ type Signer struct {
 	commitments [seat.Count]transcript.Commitment
 }
 
-// NewSigner fixes the statement for a nonce, which it erases. It draws the
+// Start fixes the statement for a nonce, which it erases. It draws the
 // mask, and converts the Shamir share into an additive share of the tweaked key.
-func NewSigner(statement *transcript.Statement, self seat.Index, share *[32]byte, nonce *Nonce) (*Signer, error) {
+func (s *Signer) Start(statement *transcript.Statement, self seat.Index, share *[32]byte, nonce *Nonce) error {
 	defer nonce.Erase()
 	signers := statement.Signers
 	switch {
 	case !signers.IsValid() || signers.GetSize() != seat.Threshold || !signers.Has(self):
-		return nil, fmt.Errorf("signer set %v is not %d seats that include seat %d", signers, seat.Threshold, self)
+		return fmt.Errorf("signer set %v is not %d seats that include seat %d", signers, seat.Threshold, self)
 	case len(statement.PublicKey) != curve.MaxPointSize:
-		return nil, fmt.Errorf("the public key has %d bytes, expected %d", len(statement.PublicKey), curve.MaxPointSize)
+		return fmt.Errorf("the public key has %d bytes, expected %d", len(statement.PublicKey), curve.MaxPointSize)
 	case nonce.Commitment != commitToNonce(&statement.Group, self, &nonce.point, &nonce.salt):
-		return nil, errors.New("the nonce is spent, or belongs to another seat or group")
+		return errors.New("the nonce is spent, or belongs to another seat or group")
 	}
-	s := &Signer{round: roundOpen, self: self, signers: signers, group: statement.Group, salt: nonce.salt}
+	*s = Signer{round: roundOpen, self: self, signers: signers, group: statement.Group, salt: nonce.salt}
 	copy(s.publicKey[:], statement.PublicKey)
 	s.digest.SetBytes(&statement.Digest)
 	s.session = oracle.Hash("session", statement.Group[:], statement.Context[:], []byte{byte(signers)},
@@ -112,13 +112,13 @@ func NewSigner(statement *transcript.Statement, self seat.Index, share *[32]byte
 	key.Add(key, fields.DecodeScalar(new(secp256k1.Scalar), &statement.Tweak))
 	if fields.HasFailed {
 		s.Erase()
-		return nil, errors.New("the share or the tweak is not below the group order")
+		return errors.New("the share or the tweak is not below the group order")
 	}
 	key.Multiply(key, lagrange.SetLagrange(curve.Secp256k1, signers, self).AsSecp256k1())
 	drawScalar(&s.phi)
 	s.secrets[nonceIndex].Set(nonce.secret.AsSecp256k1())
 	s.points[nonceIndex], s.commitments[self] = nonce.point, nonce.Commitment
-	return s, nil
+	return nil
 }
 
 // GetCommitment returns the message of round 1, which is the same for all peers.
@@ -172,9 +172,9 @@ func (s *Signer) Open(commitments *[seat.Count]transcript.Commitment, pairs *[se
 }
 
 // Finish is round 3. Its arguments are indexed by peer. It erases pairs, which went into Open, and s.
-func (s *Signer) Finish(openings *[seat.Count]transcript.Opening, pairs *[seat.Count]Pair) (*transcript.Partial, error) {
+func (s *Signer) Finish(openings *[seat.Count]transcript.Opening, pairs *[seat.Count]Pair) (partial transcript.Partial, _ error) {
 	if s.round != roundFinish {
-		return nil, ErrWrongRound
+		return transcript.Partial{}, ErrWrongRound
 	}
 	peers := s.listPeers()
 	var claims [peerCount]inputClaim
@@ -189,18 +189,18 @@ func (s *Signer) Finish(openings *[seat.Count]transcript.Opening, pairs *[seat.C
 	if differing := s.getPeers().Filter(func(peer seat.Index) bool {
 		return openings[peer].View != s.bindView(&pairs[peer].ReceivedKey, &pairs[peer].SentKey)
 	}); differing != 0 {
-		return nil, &transcript.ViewError{Peers: differing}
+		return transcript.Partial{}, &transcript.ViewError{Peers: differing}
 	}
 	// mask becomes phi_i plus every psi.
 	mask := secp256k1.NewScalarFrom(&s.phi)
 	defer mask.Zero()
 	for position, peer := range peers {
 		if err := s.acceptOpening(&claims[position], peer, &openings[peer], &pairs[peer], mask); err != nil {
-			return nil, err
+			return transcript.Partial{}, err
 		}
 	}
 	if err := verifyClaims(&claims); err != nil {
-		return nil, err
+		return transcript.Partial{}, err
 	}
 
 	// sums becomes R and the public key.
@@ -213,12 +213,12 @@ func (s *Signer) Finish(openings *[seat.Count]transcript.Opening, pairs *[seat.C
 	}
 	curve.NormalizePoints(sums[:])
 	if !bytes.Equal(sums[keyIndex].AppendEncoding(make([]byte, 0, curve.MaxPointSize)), s.publicKey[:]) {
-		return nil, fmt.Errorf("%w: the key shares do not add up to the public key", transcript.ErrInconsistent)
+		return transcript.Partial{}, fmt.Errorf("%w: the key shares do not add up to the public key", transcript.ErrInconsistent)
 	}
-	partial := &transcript.Partial{Nonce: sums[nonceIndex].EncodeSEC1()}
-	r, _ := transcript.ReduceX(&partial.Nonce)
+	partial.Nonce = sums[nonceIndex].EncodeSEC1()
+	r, _ := new(secp256k1.Scalar).SetBytes((*transcript.Scalar)(partial.Nonce[1:]))
 	if r.IsZero() == 1 {
-		return nil, fmt.Errorf("%w: r is zero", transcript.ErrInconsistent)
+		return transcript.Partial{}, fmt.Errorf("%w: r is zero", transcript.ErrInconsistent)
 	}
 	for i := range vole.Length {
 		s.products[i].Add(&s.products[i], s.secrets[i].Multiply(&s.secrets[i], mask))

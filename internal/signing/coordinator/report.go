@@ -31,7 +31,7 @@ func (s *Coordinator) countOutcomeLocked(scheme keyid.Scheme, err *apierror.Erro
 func (s *Coordinator) sendReportsLocked() {
 	responsive := seat.Full &^ s.machine.GetSilentMembers(0)
 	for scheme, counts := range s.outcomes {
-		report := &wire.Message{Kind: wire.KindReport, Scheme: keyid.Scheme(scheme), Payload: wire.AppendFixed(nil, counts)}
+		report := &wire.Message{Kind: wire.KindReport, Scheme: keyid.Scheme(scheme), Payload: wire.AppendFixed(nil, &counts)}
 		s.addTaskLocked(func() {
 			for member := range responsive.All() {
 				if counts == (wire.Outcomes{}) || s.sendMessage(member, report, 0) {

@@ -2,8 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"reflect"
-	"slices"
 )
 
 // AppendUint64s appends each value in 8 bytes.
@@ -84,60 +82,4 @@ func (r *Reader) readField() []byte {
 	}
 	r.Data = r.Data[count:]
 	return r.ReadBytes(int(size))
-}
-
-// visitFields calls visit for each byte array, flag and integer in value, in order. A byte array must be addressable to count as one field.
-func visitFields(value reflect.Value, visit func(reflect.Value)) {
-	switch {
-	case value.Kind() == reflect.Struct:
-		for i := range value.NumField() {
-			visitFields(value.Field(i), visit)
-		}
-	case value.Kind() == reflect.Array && (value.Type().Elem().Kind() != reflect.Uint8 || !value.CanAddr()):
-		for i := range value.Len() {
-			visitFields(value.Index(i), visit)
-		}
-	default:
-		visit(value)
-	}
-}
-
-// AppendFixed encodes a struct of arrays, flags and unsigned integers, in the order of its fields. value should be
-// a pointer, whose byte arrays are then copied whole. Package binary would reflect on each byte.
-func AppendFixed(data []byte, value any) []byte {
-	data = slices.Grow(data, binary.Size(value))
-	visitFields(reflect.Indirect(reflect.ValueOf(value)), func(field reflect.Value) {
-		switch field.Kind() {
-		case reflect.Array:
-			data = append(data, field.Bytes()...)
-		case reflect.Bool:
-			data = AppendFlag(data, field.Bool())
-		default:
-			for shift := field.Type().Bits() - 8; shift >= 0; shift -= 8 {
-				data = append(data, byte(field.Uint()>>shift))
-			}
-		}
-	})
-	return data
-}
-
-// DecodeFixed is the inverse of AppendFixed. It leaves target unchanged and returns false if data has the wrong length.
-func DecodeFixed(data []byte, target any) bool {
-	if len(data) != binary.Size(target) {
-		return false
-	}
-	r := Reader{Data: data}
-	visitFields(reflect.ValueOf(target).Elem(), func(field reflect.Value) {
-		switch encoded := r.ReadBytes(int(field.Type().Size())); field.Kind() {
-		case reflect.Array:
-			copy(field.Bytes(), encoded)
-		case reflect.Bool:
-			field.SetBool(encoded[0] != 0)
-		default:
-			var integer [8]byte
-			copy(integer[8-len(encoded):], encoded)
-			field.SetUint(binary.BigEndian.Uint64(integer[:]))
-		}
-	})
-	return true
 }

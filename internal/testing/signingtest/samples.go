@@ -30,7 +30,7 @@ func ListSampleMessages() []wire.Message {
 		{Kind: wire.KindCancel, Scheme: keyid.ECDSA, AttemptID: 1},
 		{Kind: wire.KindOfferRequest, Scheme: keyid.Ed25519, Payload: []byte{1}},
 		{Kind: wire.KindOffer, Scheme: keyid.Ed25519, Payload: []byte("offer")},
-		{Kind: wire.KindReport, Scheme: keyid.BIP340, Payload: wire.AppendFixed(nil, wire.Outcomes{Signed: 1})},
+		{Kind: wire.KindReport, Scheme: keyid.BIP340, Payload: wire.AppendFixed(nil, &wire.Outcomes{Signed: 1})},
 		{Kind: wire.KindPairwise, Scheme: keyid.ECDSA, Payload: []byte("pairwise")},
 		{Kind: wire.KindProbe},
 		{Kind: wire.KindProbeReply},

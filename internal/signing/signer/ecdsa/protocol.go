@@ -61,7 +61,7 @@ func (p *protocol) StartSession(s *signer.Session, payload []byte) {
 	}
 	defer nonce.Erase()
 	var err error
-	if !s.UseShare(func(share *[32]byte) { e.signer, err = dkls.NewSigner(statement, p.host.Seat, share, nonce) }) {
+	if !s.UseShare(func(share *[32]byte) { err = e.signer.Start(statement, p.host.Seat, share, nonce) }) {
 		return
 	}
 	if err != nil {

@@ -1,8 +1,8 @@
 package ecdsa
 
 import (
-	"encoding/binary"
 	"errors"
+	"unsafe"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls"
@@ -18,7 +18,7 @@ type session struct {
 	owner   *protocol
 	session *signer.Session
 	lease   volepool.Lease
-	signer  *dkls.Signer
+	signer  dkls.Signer
 	// needsOffer means that the coordinator has asked for a ticket and tokens, and hasTicket that it has used one.
 	needsOffer, hasTicket bool
 	// hasAllTickets means that the coordinator has relayed all 4 commitments, so no signer could give its peers different ones.
@@ -88,7 +88,7 @@ func (e *session) advanceRounds() {
 	if !e.hasOpened || e.openedBy != e.lease.Peers {
 		return
 	}
-	var partial *transcript.Partial
+	var partial transcript.Partial
 	var err error
 	erase.CallFrequent(func() { partial, err = e.signer.Finish(&e.openings, &e.lease.Pairs) })
 	if err != nil {
@@ -97,7 +97,7 @@ func (e *session) advanceRounds() {
 		if e.needsOffer {
 			e.owner.attachOffer(e.session, &e.lease)
 		}
-		e.session.SendOutput(wire.AppendFixed(nil, partial))
+		e.session.SendOutput(wire.AppendFixed(nil, &partial))
 	}
 }
 
@@ -151,8 +151,8 @@ func (e *session) sendOpenings() bool {
 	return true
 }
 
-func encodeRound(round byte, message any) []byte {
-	return wire.AppendFixed(append(make([]byte, 0, 1+binary.Size(message)), round), message)
+func encodeRound[T any](round byte, message *T) []byte {
+	return wire.AppendFixed(append(make([]byte, 0, 1+unsafe.Sizeof(*message)), round), message)
 }
 
 // abortSession destroys setups only after a pairwise check. A joint check uses no

@@ -4,8 +4,6 @@ import (
 	"container/list"
 	"sync"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -42,7 +40,7 @@ func (t *ticketStore) drawNonce(group *[32]byte, generation uint64) *dkls.Nonce 
 	defer t.mutex.Unlock()
 	if len(t.stock) == 0 || t.stockGeneration != generation {
 		t.eraseStockLocked()
-		erase.CallFrequent(func() { t.stock, t.stockGeneration = dkls.GenerateNonces(group, t.seat, curve.BatchSize), generation })
+		t.stock, t.stockGeneration = new(dkls.GenerateNonces(group, t.seat))[:], generation
 	}
 	nonce := t.stock[0]
 	t.stock = t.stock[1:]

@@ -95,8 +95,10 @@ func (p *Pool) OpenLease(lease *Lease, receivedTokens, sentTokens *[seat.Count]w
 		for peer := range lease.Peers.All() {
 			link, received, sent := &p.links[peer], &receivedTokens[peer], &sentTokens[peer]
 			link.demand.addEvents(1, p.lastUseTime, demandPeriod)
-			p.redeemTokenLocked(lease, link.sent.findVOLE(sent.ID), sent)
-			if !p.redeemTokenLocked(lease, findBatch(link.received.singles, received.ID), received) {
+			if *sent != (wire.VOLEToken{}) {
+				p.redeemTokenLocked(lease, link.sent.findVOLE(sent.ID), sent)
+			}
+			if *received == (wire.VOLEToken{}) || !p.redeemTokenLocked(lease, link.received.findSingle(received.ID), received) {
 				p.supplyLeaseLocked(lease, peer)
 			}
 		}

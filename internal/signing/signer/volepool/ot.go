@@ -185,7 +185,7 @@ func (o *otParty) answerRequests(body []byte) ([]assisted.Message, error) {
 
 func (o *otParty) finishReceiver(body []byte) ([]assisted.Message, []vole.Half, error) {
 	seeds := make([]byte, 0, otBatchSize*(sequenceSize+seedSize))
-	halves, err := finishVOLEs(o, &o.requested, body, vole.ResponseSize, func(pending *vole.PendingReceiver, response []byte) (*vole.Half, error) {
+	halves, err := finishVOLEs(o, &o.requested, body, vole.ResponseSize, func(pending *vole.PendingReceiver, response []byte) (vole.Half, error) {
 		half, err := pending.Finish(response)
 		if err == nil {
 			seeds = append(wire.AppendUint64s(seeds, o.nextSequence), half.Key[:]...)
@@ -196,13 +196,13 @@ func (o *otParty) finishReceiver(body []byte) ([]assisted.Message, []vole.Half, 
 }
 
 func (o *otParty) finishSender(body []byte) ([]vole.Half, error) {
-	return finishVOLEs(o, &o.responded, body, seedSize, func(pending *vole.PendingSender, seed []byte) (*vole.Half, error) {
+	return finishVOLEs(o, &o.responded, body, seedSize, func(pending *vole.PendingSender, seed []byte) (vole.Half, error) {
 		return pending.Finish((*vole.Seed)(seed))
 	})
 }
 
 // finishVOLEs removes one VOLE from queue for each element of body, and returns their halves with secret keys.
-func finishVOLEs[Pending any](o *otParty, queue *[]Pending, body []byte, size int, finish func(*Pending, []byte) (*vole.Half, error)) ([]vole.Half, error) {
+func finishVOLEs[Pending any](o *otParty, queue *[]Pending, body []byte, size int, finish func(*Pending, []byte) (vole.Half, error)) ([]vole.Half, error) {
 	if err := checkElements(body, sequenceSize+size, len(*queue), o.nextSequence); err != nil {
 		return nil, err
 	}
@@ -215,7 +215,8 @@ func finishVOLEs[Pending any](o *otParty, queue *[]Pending, body []byte, size in
 		}
 		var sequence [sequenceSize]byte
 		half.Key = oracle.Hash("vole-key", o.pairKey[:], wire.AppendUint64s(sequence[:0], o.nextSequence), half.Key[:])
-		halves[i], *half, o.nextSequence = *half, vole.Half{}, o.nextSequence+1
+		halves[i], o.nextSequence = half, o.nextSequence+1
+		half.Erase()
 	}
 	*queue = slices.Delete(*queue, 0, len(halves))
 	return halves, nil

@@ -24,10 +24,18 @@ func (b *batch) getFirstID() wire.VOLEID {
 
 // splitFirst moves the first VOLE into a batch of its own.
 func (b *batch) splitFirst() *batch {
-	single := &batch{origin: b.origin, firstIndex: b.firstIndex, halves: []vole.Half{b.halves[0]}, storeTime: b.storeTime}
+	single := &struct {
+		batch
+		storage [1]vole.Half
+	}{batch: batch{origin: b.origin, firstIndex: b.firstIndex, storeTime: b.storeTime}}
+	copy(single.storage[:], b.halves)
 	b.halves[0].Erase()
-	b.firstIndex, b.halves = b.firstIndex+1, b.halves[1:]
-	return single
+	b.firstIndex, b.halves, single.halves = b.firstIndex+1, b.halves[1:], single.storage[:]
+	return &single.batch
+}
+
+func (b *batch) hasVOLE(id wire.VOLEID) bool {
+	return id.Index-b.firstIndex < uint64(len(b.halves)) && b.origin.ID == id.Exchange
 }
 
 // stock holds this member's halves of the VOLEs with one peer, in one role. Both lists are in order of age.
@@ -37,21 +45,22 @@ type stock struct {
 	singles []*batch
 }
 
-// findBatch returns the batch that contains an unused VOLE, or nil.
-func findBatch(batches []*batch, id wire.VOLEID) *batch {
-	for _, b := range slices.Backward(batches) {
-		if id.Index-b.firstIndex < uint64(len(b.halves)) && b.origin.ID == id.Exchange {
-			return b
+// findSingle returns the single of an unused VOLE, or nil. Most tokens are redeemed soon, so it begins with the newest.
+func (s *stock) findSingle(id wire.VOLEID) *batch {
+	for _, single := range slices.Backward(s.singles) {
+		if single.hasVOLE(id) {
+			return single
 		}
 	}
 	return nil
 }
 
+// findVOLE returns the batch or single that contains an unused VOLE, or nil. R uses its oldest batch first.
 func (s *stock) findVOLE(id wire.VOLEID) *batch {
-	if b := findBatch(s.batches, id); b != nil {
-		return b
+	if index := slices.IndexFunc(s.batches, func(b *batch) bool { return b.hasVOLE(id) }); index >= 0 {
+		return s.batches[index]
 	}
-	return findBatch(s.singles, id)
+	return s.findSingle(id)
 }
 
 // findExchange returns an exchange from which an unused VOLE remains, or nil.
@@ -66,15 +75,20 @@ func (s *stock) findExchange(id uint64) *exchange {
 
 // takeVOLE removes the VOLE at an index of b, and returns it in a batch of its own.
 func (s *stock) takeVOLE(b *batch, index uint64) *batch {
+	if b.size == 0 {
+		position := len(s.singles) - 1
+		for s.singles[position] != b {
+			position--
+		}
+		s.singles = slices.Delete(s.singles, position, position+1)
+		return b
+	}
 	for b.firstIndex < index {
 		s.addSingle(b.splitFirst(), 2*maxTokenCount)
 	}
 	taken := b.splitFirst()
-	if list := &s.batches; len(b.halves) == 0 {
-		if b.size == 0 {
-			list = &s.singles
-		}
-		*list = slices.DeleteFunc(*list, func(other *batch) bool { return other == b })
+	if len(b.halves) == 0 {
+		s.batches = slices.DeleteFunc(s.batches, func(other *batch) bool { return other == b })
 	}
 	return taken
 }
