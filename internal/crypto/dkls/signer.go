@@ -4,7 +4,7 @@
 //
 // Each signer calls GenerateNonces, Start, Open and Finish in that order, and anyone
 // calls transcript.Combine. Each ordered pair of signers consumes one VOLE of package
-// vole or assisted. docs/ecdsa.md specifies the protocol and lists every departure from the papers.
+// vole or assisted. README.md specifies the protocol and lists every departure from the papers.
 package dkls
 
 import (

@@ -1,5 +1,5 @@
 // Package assisted makes a batch of random VOLEs for two members with the help of the other five, and without
-// oblivious transfer. It does no I/O. docs/ecdsa.md defines every symbol, lists the rules, and has the security argument.
+// oblivious transfer. It does no I/O. ../README.md defines every symbol, lists the rules, and has the security argument.
 //
 //	R to S and helpers, S to helpers   KindOffer      a one-time public key
 //	back                               KindAnswer     another, and a confirmation of the channel key

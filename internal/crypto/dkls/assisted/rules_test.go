@@ -13,7 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-// Each test runs the attack of one rule of docs/ecdsa.md twice. A copy of a party, or an edited message, gives
+// Each test runs the attack of one rule of ../README.md twice. A copy of a party, or an edited message, gives
 // the attacker what the rule denies it, and the attack must succeed. Against the parties themselves it must fail.
 // Helpers 1 and 2 are corrupt. Rule 6 also has a test in package dkls, and rules 2, 8 and 9 have theirs in package volepool.
 

@@ -5,7 +5,7 @@
 //	request  = per instance: x*G + (d+1)*C (65)
 //	response = B (65) | per instance, per value of d: 4 encrypted seeds (16 each)
 //
-// Two properties are left to the caller; docs/ecdsa.md shows that package
+// Two properties are left to the caller; ../README.md shows that package
 // softspoken has both. A corrupt sender can make a pad wrong for some choices, so
 // the pads must be checked. A corrupt receiver fixes its choices only when it
 // computes its pads, so it must be made to do that.

@@ -17,7 +17,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 )
 
-// This file follows docs/ecdsa.md literally, with the library's AES and big integers.
+// This file follows ../README.md literally, with the library's AES and big integers.
 
 var order, _ = new(big.Int).SetString("fffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141", 16)
 

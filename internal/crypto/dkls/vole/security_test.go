@@ -16,7 +16,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 )
 
-// These are the bounds of docs/ecdsa.md, as base-2 logarithms.
+// These are the bounds of ../README.md, as base-2 logarithms.
 func TestParametersMeetTheBounds(t *testing.T) {
 	const logQ, choiceCount = 256, digitCount * blocks.Depth
 	require.LessOrEqual(t, choiceCount, softspoken.OTCount)

@@ -11,7 +11,7 @@
 //
 //	sender.Shares[i] + receiver.Shares[i] = sender.Factors[i] * receiver.Factors[0]
 //
-// They depend on no key and no message. docs/ecdsa.md defines every symbol, and
+// They depend on no key and no message. ../README.md defines every symbol, and
 // has the security argument.
 package vole
 
