@@ -259,10 +259,10 @@ func (s *Coordinator) RecordSendFailure(to seat.Index) {
 	s.handleEvent(policy.Disconnection{Member: to})
 }
 
-// SetDegraded says whether to prefer the other members to one. See policy.Condition.
-func (s *Coordinator) SetDegraded(member seat.Index, isDegraded bool) {
+// RecordCondition takes what a client's connection knows about its member.
+func (s *Coordinator) RecordCondition(condition policy.Condition) {
 	s.updateState(func() {
-		s.handleEventLocked(policy.Condition{Member: member, IsDegraded: isDegraded})
+		s.handleEventLocked(condition)
 		s.getECDSA().scheduleRefillLocked()
 	})
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
+// spareTicketCount requests of a light client may overlap. At 1 per second and a round trip of 66 ms, 1 in 400 overlaps with 2 others.
+const spareTicketCount = 3
+
 // ecdsaProtocol signs with DKLs23 in 3 message delays, or in 4 without tickets. docs/ecdsa.md describes it.
 type ecdsaProtocol struct {
 	owner *Coordinator
@@ -32,7 +35,7 @@ func (p *ecdsaProtocol) scheduleRefillLocked() {
 func (p *ecdsaProtocol) refillPoolLocked() {
 	s := p.owner
 	signers := s.machine.SelectTicketSet(s.now)
-	shortages := p.pool.findShortages(signers, wire.SpareOfferCount)
+	shortages := p.pool.findShortages(signers, spareTicketCount)
 	if p.isRefillScheduled = false; shortages == 0 || s.isClosed {
 		p.shortageCount = 0
 		return

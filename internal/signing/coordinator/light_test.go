@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/policy"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
@@ -39,7 +40,7 @@ func TestLightClientLeavesASilentRegionWithOneHedge(t *testing.T) {
 func TestDegradedMemberSignsOnlyIfItIsNeeded(t *testing.T) {
 	g := signingtest.NewGroup(t, 1)
 	c := connectRegionalClient(g)
-	c.SetDegraded(0, true)
+	c.RecordCondition(policy.Condition{Member: 0, IsDegraded: true})
 	g.AdvanceTime(time.Second)
 	require.Equal(t, seat.NewSet(1, 2, 3, 4), c.RequireSignature(keyid.BIP340).Signers)
 	g.Killed = seat.NewSet(4, 5, 6)

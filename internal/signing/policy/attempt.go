@@ -87,6 +87,9 @@ func (m *Machine) startAttempt(r *request, choice selection, reason retry.Reason
 		a.queueTime = min(a.queueTime, a.queueTimes[signer])
 		m.peers[signer].load++
 	}
+	// A region fails as a whole, so a probe tells whether a hedge could use a member that is as near as the signers.
+	maxRoundTrip := m.getRoundTrip(a.signers) + maxTolerance
+	m.sendProbes(seat.Full.Filter(func(index seat.Index) bool { return m.peers[index].latency.getRoundTrip() <= maxRoundTrip }), retry.MaxHedgeDelay)
 	// Members that have just returned lack setups. One attempt per member that can be spared may abort for that reason.
 	spareCount := seat.Count - seat.Threshold - m.GetSilentMembers(retry.MinFailoverTimeout).GetSize() - r.setFailureCount
 	m.runningCounts[a.signers]++

@@ -62,10 +62,11 @@ type (
 		AttemptID uint64
 		Member    seat.Index
 	}
-	// Condition is what a client's connection knows: a degraded member ignores pings, or lacks shares. It signs only if needed.
+	// Condition is what a client's connection knows: the RoundTrip of a ping, or 0. A degraded member ignores pings, or lacks shares, and signs only if needed.
 	Condition struct {
 		Member     seat.Index
 		IsDegraded bool
+		RoundTrip  time.Duration
 	}
 )
 

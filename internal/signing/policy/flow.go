@@ -127,5 +127,5 @@ type RoundTripQuery struct{ Longest *time.Duration }
 
 func (e RoundTripQuery) applyTo(m *Machine) {
 	*e.Longest = m.getRoundTrip(seat.Full)
-	m.sendProbes(seat.Full &^ m.GetSilentMembers(0))
+	m.sendProbes(seat.Full&^m.GetSilentMembers(0), sampleInterval)
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// sampleInterval is the age of a member's last round trip at which a request probes it.
-const sampleInterval = retry.MaxHedgeDelay
+// sampleInterval is the age of a member's last round trip at which a request probes it. A client's pings keep it lower.
+const sampleInterval = 3 * time.Second
 
 // maxProbeInterval bounds the time for which a member that has lost its probes stays silent after its return.
 const maxProbeInterval = 2 * retry.MinFailoverTimeout
@@ -41,13 +41,17 @@ func (p *peer) recordDisconnection(now time.Time) {
 	p.silentSince, p.probeTime, p.probeInterval = now.Add(-RequestTimeout), time.Time{}, 0
 }
 
-// isSuspect reports whether an attempt would probably fail. A region fails as a whole, so the probes beside one missed attempt show the other members.
+// isSuspect reports whether an attempt would probably fail.
 func (p *peer) isSuspect(now time.Time) bool {
 	return p.isDegraded || p.probeInterval > retry.MinFailoverTimeout ||
 		p.probeInterval > 0 && now.Sub(p.probeTime) > p.latency.getRoundTrip()+p.latency.getRoundTrip()/toleranceDivisor+MinClientHedgeDelay
 }
 
-func (e Condition) applyTo(m *Machine) { m.peers[e.Member].isDegraded = e.IsDegraded }
+func (e Condition) applyTo(m *Machine) {
+	if m.peers[e.Member].isDegraded = e.IsDegraded; e.RoundTrip > 0 {
+		m.peers[e.Member].latency.addRoundTrip(e.RoundTrip, m.now)
+	}
+}
 
 // GetSilentMembers returns the members that have sent nothing for minSilence, in spite of probes.
 func (m *Machine) GetSilentMembers(minSilence time.Duration) seat.Set {
@@ -57,11 +61,11 @@ func (m *Machine) GetSilentMembers(minSilence time.Duration) seat.Set {
 	})
 }
 
-// sendProbes asks those of members that are silent or have no recent round trip and no attempt whose reply will give one.
-func (m *Machine) sendProbes(members seat.Set) {
+// sendProbes asks those of members that are silent or have no round trip within maxAge and no attempt whose reply will give one.
+func (m *Machine) sendProbes(members seat.Set, maxAge time.Duration) {
 	due := members.Filter(func(index seat.Index) bool {
 		p := &m.peers[index]
-		return (!p.silentSince.IsZero() || p.load == 0 && m.now.Sub(p.latency.sampleTime) >= sampleInterval) && m.now.Sub(p.probeTime) >= max(p.probeInterval, retry.MinFailoverTimeout)
+		return (!p.silentSince.IsZero() || p.load == 0 && m.now.Sub(p.latency.sampleTime) >= maxAge) && m.now.Sub(p.probeTime) >= max(p.probeInterval, retry.MinFailoverTimeout)
 	})
 	if due == 0 {
 		return
@@ -82,6 +86,6 @@ func (m *Machine) recordMessage(from seat.Index, message *wire.Message) {
 		p.latency.addRoundTrip(m.now.Sub(p.probeTime), m.now)
 	}
 	if p.silentSince, p.probeInterval = (time.Time{}), 0; p.latency.sampleTime.IsZero() {
-		m.sendProbes(seat.NewSet(from))
+		m.sendProbes(seat.NewSet(from), 0)
 	}
 }

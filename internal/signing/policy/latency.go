@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
@@ -79,16 +80,27 @@ func (e *estimate) addSample(duration, roundTrip time.Duration) {
 type timing struct{ roundTrip, mean, minHedgeDelay, hedgeDelay, expected time.Duration }
 
 func (m *Machine) getTiming(a *attempt) (t timing) {
-	t.roundTrip = m.getRoundTrip(a.signers)
-	if t.minHedgeDelay = MinMemberHedgeDelay; m.isClient() {
-		t.minHedgeDelay = MinClientHedgeDelay
+	// Waiting costs less than another set until the delay reaches the round trip of the nearest member that could take over.
+	t.roundTrip, t.minHedgeDelay = m.getRoundTrip(a.signers), max(m.getSubstituteRoundTrip(a.signers), MinClientHedgeDelay)
+	if !m.isClient() {
+		t.minHedgeDelay = max(t.minHedgeDelay, MinMemberHedgeDelay)
 	}
-	e, expected := &m.estimates[a.request.Key.Scheme], max(InitialHedgeDelay, 3*t.roundTrip)
+	e, expected := &m.estimates[a.request.Key.Scheme], max(InitialHedgeDelay, 3*t.roundTrip, t.minHedgeDelay)
 	if t.mean = t.roundTrip + e.mean; e.hasSample {
 		expected = max(t.mean+max(4*e.deviation, t.mean/2), t.minHedgeDelay)
 	}
 	t.hedgeDelay, t.expected = min(expected, retry.MaxHedgeDelay), expected
 	return t
+}
+
+// getSubstituteRoundTrip returns the shortest round trip of a responsive member outside signers, or 0 if there is none.
+func (m *Machine) getSubstituteRoundTrip(signers seat.Set) (shortest time.Duration) {
+	for index := range (seat.Full &^ signers).All() {
+		if p := &m.peers[index]; p.silentSince.IsZero() && !p.isSuspect(m.now) && (shortest == 0 || p.latency.getRoundTrip() < shortest) {
+			shortest = p.latency.getRoundTrip()
+		}
+	}
+	return shortest
 }
 
 func (m *Machine) isClient() bool { return m.config.OwnSeat == 0 }

@@ -124,7 +124,7 @@ func (m *Machine) advanceRequest(r *request) {
 		return
 	case r.isAdmitted:
 		wakeTime = m.now.Add(min(m.advanceAttempts(r), wakeTime.Sub(m.now)))
-		m.sendProbes(seat.Full)
+		m.sendProbes(seat.Full, sampleInterval)
 	}
 	if r.isBlocked {
 		if err := m.checkBlockedRequest(r); err != nil {
@@ -193,10 +193,7 @@ func (m *Machine) advanceAttempts(r *request) time.Duration {
 }
 
 func (m *Machine) takeHedge(last *attempt) bool {
-	if last.getBlockers() != last.signers {
-		return m.config.Budget.TakeHedgePastLag(m.now)
-	}
-	return m.config.Budget.TakeHedge()
+	return m.config.Budget.TakeHedge() || last.getBlockers() != last.signers && m.config.Budget.TakeHedgePastLag(m.now)
 }
 
 // recordSurvey follows a signer's report on all its peers. Once those of the other signers have arrived too, every request considers other signers.

@@ -129,7 +129,7 @@ func (l *link) openConnection() (needsSuccessor <-chan struct{}, err error) {
 		time.AfterFunc(coordinator.RequestTimeout, previous.Close)
 	}
 	renewal, requestRenewal := context.WithCancel(context.Background())
-	l.handleStatus(&status, requestRenewal)
+	l.handleStatus(&status, 0, requestRenewal)
 	go l.receiveFrames(stream, address, requestRenewal)
 	return renewal.Done(), nil
 }
@@ -152,24 +152,50 @@ func (l *link) proveCredential(stream *transport.Stream) (status direct.Status, 
 	return status, err
 }
 
-func (l *link) handleStatus(status *direct.Status, requestRenewal func()) {
+func (l *link) handleStatus(status *direct.Status, roundTrip time.Duration, requestRenewal func()) {
 	l.pool.config.OnTopologyVersion(l.node, status.TopologyVersion)
-	if l.setDegraded(status.IsDegraded); status.MustRenew {
+	if l.reportCondition(status.IsDegraded, roundTrip); status.MustRenew {
 		requestRenewal()
 	}
 }
 
-// setDegraded lets a light client learn of a failure from its pings, and not from a request.
-func (l *link) setDegraded(isDegraded bool) {
-	if l.isDegraded.Swap(isDegraded) != isDegraded {
-		l.coordinator.SetDegraded(l.seat, isDegraded)
+// reportCondition lets a light client learn of distances and failures from its pings, and not from a request.
+func (l *link) reportCondition(isDegraded bool, roundTrip time.Duration) {
+	l.isDegraded.Store(isDegraded)
+	l.coordinator.RecordCondition(policy.Condition{Member: l.seat, IsDegraded: isDegraded, RoundTrip: roundTrip})
+}
+
+// pingTimer measures the round trips of one connection's pings, which are answered in order.
+type pingTimer struct {
+	mutex        sync.Mutex
+	pendingCount int
+	lastTime     time.Time
+}
+
+func (t *pingTimer) recordPing() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.pendingCount, t.lastTime = t.pendingCount+1, time.Now()
+}
+
+// measureRoundTrip returns 0 unless status answers the last ping.
+func (t *pingTimer) measureRoundTrip(status *direct.Status) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if status.MustRenew {
+		return 0
 	}
+	if t.pendingCount--; t.pendingCount != 0 {
+		return 0
+	}
+	return time.Since(t.lastTime)
 }
 
 func (l *link) receiveFrames(stream *transport.Stream, address string, requestRenewal func()) {
 	ctx, cancel := context.WithCancel(l.pool.ctx)
 	defer cancel()
-	go l.sendPings(ctx, stream, address, requestRenewal)
+	var pings pingTimer
+	go l.sendPings(ctx, stream, &pings, address, requestRenewal)
 	for {
 		frame, err := stream.Receive(direct.MaxFrameSize)
 		if err != nil {
@@ -178,18 +204,18 @@ func (l *link) receiveFrames(stream *transport.Stream, address string, requestRe
 		if l.awaitsAnswer.Store(false); !direct.IsControlFrame(frame) {
 			l.coordinator.Receive(l.seat, frame)
 		} else if status := new(direct.Status); direct.DecodeControlFrame(frame, status) == nil {
-			l.handleStatus(status, requestRenewal)
+			l.handleStatus(status, pings.measureRoundTrip(status), requestRenewal)
 		}
 	}
 	if l.stream.CompareAndSwap(stream, nil) {
-		l.setDegraded(true)
+		l.reportCondition(true, 0)
 	}
 	requestRenewal()
 }
 
 // sendPings closes the stream when ctx ends or the member is silent. It counts
 // pings instead of time, so a client that was paused reads its backlog first.
-func (l *link) sendPings(ctx context.Context, stream *transport.Stream, address string, requestRenewal func()) {
+func (l *link) sendPings(ctx context.Context, stream *transport.Stream, pings *pingTimer, address string, requestRenewal func()) {
 	defer stream.Close()
 	// The random phase spreads the pings of connections that were opened together.
 	timer := time.NewTimer(rand.N(pingInterval))
@@ -203,11 +229,12 @@ func (l *link) sendPings(ctx context.Context, stream *transport.Stream, address 
 		if silentCount++; stream.CheckReceived() {
 			silentCount = 0
 		} else if l.stream.Load() == stream {
-			l.setDegraded(true)
+			l.reportCondition(true, 0)
 		}
 		if l.getAddress() != address {
 			requestRenewal()
 		}
+		pings.recordPing()
 		stream.Send(direct.PingFrame)
 	}
 }

@@ -69,10 +69,23 @@ func TestSilentConnectionOutlastsAPauseAndIsThenClosed(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		startTime := time.Now()
-		l.sendPings(ctx, stream, l.getAddress(), func() {})
+		l.sendPings(ctx, stream, new(pingTimer), l.getAddress(), func() {})
 		require.InDelta(t, 30, time.Since(startTime).Seconds(), 2)
 	})
 	require.False(t, stream.Send(direct.PingFrame))
+}
+
+func TestOnlyTheAnswerToTheLastPingGivesARoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pings pingTimer
+		for range 2 {
+			pings.recordPing()
+			time.Sleep(time.Second)
+		}
+		require.Zero(t, pings.measureRoundTrip(&direct.Status{}))
+		require.Zero(t, pings.measureRoundTrip(&direct.Status{MustRenew: true}))
+		require.Equal(t, time.Second, pings.measureRoundTrip(&direct.Status{}))
+	})
 }
 
 func TestProbeIsNotQueuedBehindAnUnansweredOne(t *testing.T) {
