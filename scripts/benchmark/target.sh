@@ -112,7 +112,8 @@ start_load() {
       flags=(--interface http1 --agent "$(mktemp -u -p "$work_directory")")
       run_in_region "$region" node "$(dirname "$0")/../../sdk/typescript/build/benchmark/backend.js" "${flags[-1]}" "$keys" &>"$output/backend$region.log" &
     fi
-    run_in_region "$region" "$BENCH" bench "${wallet_flags[@]}" "${flags[@]}" --duration "$1s" --rate "$2" --create-rate "$SIGN_UP_RATE" --floor-rate 50 \
+    # Hundreds of clients share a generator's heap, so each of its collections would stall all of them.
+    GOGC=off GOMEMLIMIT=3GiB run_in_region "$region" "$BENCH" bench "${wallet_flags[@]}" "${flags[@]}" --duration "$1s" --rate "$2" --create-rate "$SIGN_UP_RATE" --floor-rate 50 \
       --seed "$start_at" --start-at "$start_at" --generator-count 3 --generator-index "$region" \
       --result "$output/result$region.json" --series "$output/series$region.jsonl" --history "$output/history$region.jsonl" "${@:3}" >"$output/generator$region.txt" &
     generator_pids+=($!)
