@@ -2,6 +2,7 @@
 package scheduler
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ type Scheduler interface {
 	AfterFunc(delay time.Duration, task func()) Timer
 	// Submit runs a CPU-bound task soon. It neither blocks nor runs task itself.
 	Submit(task func())
+	// SubmitBackground is Submit for a precomputation, which the other tasks may overtake.
+	SubmitBackground(task func())
 }
 
 // Timer is a pending call of Scheduler.AfterFunc.
@@ -36,43 +39,84 @@ func (System) AfterFunc(delay time.Duration, task func()) Timer {
 
 func (System) Submit(task func()) { go task() }
 
-// workerQueueLength exceeds the number of tasks that the peers' memory budgets admit.
-const workerQueueLength = 1 << 15
+func (System) SubmitBackground(task func()) { go task() }
 
-// WorkerPool is the default Scheduler. A fixed number of workers keeps signing
-// in FIFO order and leaves the runtime's queues short for the network readers.
+const (
+	// workerQueueLength exceeds the number of tasks that the peers' memory budgets admit.
+	workerQueueLength = 1 << 15
+	// maxBackgroundWait is the time for which other tasks may overtake a backlog of background tasks. The stock of VOLEs lasts 5 times as long.
+	maxBackgroundWait = 100 * time.Millisecond
+)
+
+// WorkerPool is the default Scheduler. A fixed number of workers keeps signing in FIFO order and leaves the runtime's queues
+// short for the network readers. Background tasks leave one CPU free, because the runtime polls the network only when a CPU is idle, or every 10 ms.
 type WorkerPool struct {
 	System
-	tasks       chan func()
-	stopped     chan struct{}
-	workers     sync.WaitGroup
-	workerCount atomic.Int64
+	tasks, backgroundTasks chan func()
+	stopped                chan struct{}
+	workers                sync.WaitGroup
+	workerCount            atomic.Int64
 }
 
-// StartWorkerPool starts one worker per CPU. The caller must call StopWorkers.
+// StartWorkerPool starts the workers. The caller must call StopWorkers.
 func StartWorkerPool() *WorkerPool {
-	pool := &WorkerPool{tasks: make(chan func(), workerQueueLength), stopped: make(chan struct{})}
+	pool := &WorkerPool{tasks: make(chan func(), workerQueueLength), backgroundTasks: make(chan func(), workerQueueLength), stopped: make(chan struct{})}
 	pool.addWorkers()
 	return pool
 }
 
-// addWorkers also follows a CPU quota that is raised later.
+// addWorkers starts one worker per CPU, and one background worker fewer, but at least one. It also follows a CPU quota that is raised later.
 func (p *WorkerPool) addWorkers() {
 	for count := p.workerCount.Load(); count < int64(processors.GetMaxCount()) && p.workerCount.CompareAndSwap(count, count+1); count++ {
-		p.workers.Go(p.runWorker)
+		if p.workers.Go(p.runWorker); count != 1 {
+			p.workers.Go(p.runBackgroundWorker)
+		}
 	}
+}
+
+func (p *WorkerPool) runTask(task func()) {
+	task()
+	processors.ObserveLoad()
+	p.addWorkers()
 }
 
 func (p *WorkerPool) runWorker() {
 	for {
 		select {
 		case task := <-p.tasks:
-			task()
-			processors.ObserveLoad()
-			p.addWorkers()
+			p.runTask(task)
 		case <-p.stopped:
 			return
 		}
+	}
+}
+
+func (p *WorkerPool) runBackgroundWorker() {
+	var backlogTime time.Time
+	for hasBacklog := false; ; hasBacklog = len(p.backgroundTasks) > 0 {
+		select {
+		case task := <-p.backgroundTasks:
+			if !hasBacklog {
+				backlogTime = time.Now()
+			}
+			for mayYield := hasBacklog || len(p.tasks) > 0; mayYield && time.Since(backlogTime) < maxBackgroundWait; mayYield = p.runQueuedTask() {
+				runtime.Gosched()
+			}
+			p.runTask(task)
+		case <-p.stopped:
+			return
+		}
+	}
+}
+
+// runQueuedTask reports whether a task of Submit was waiting.
+func (p *WorkerPool) runQueuedTask() bool {
+	select {
+	case task := <-p.tasks:
+		p.runTask(task)
+		return true
+	default:
+		return false
 	}
 }
 
@@ -80,14 +124,27 @@ func (p *WorkerPool) runWorker() {
 func (p *WorkerPool) StopWorkers() {
 	close(p.stopped)
 	p.workers.Wait()
-	for len(p.tasks) > 0 {
-		(<-p.tasks)()
+	for len(p.tasks)+len(p.backgroundTasks) > 0 {
+		select {
+		case task := <-p.tasks:
+			task()
+		case task := <-p.backgroundTasks:
+			task()
+		}
 	}
 }
 
 func (p *WorkerPool) Submit(task func()) {
 	select {
 	case p.tasks <- task:
+	default:
+		go task()
+	}
+}
+
+func (p *WorkerPool) SubmitBackground(task func()) {
+	select {
+	case p.backgroundTasks <- task:
 	default:
 		go task()
 	}

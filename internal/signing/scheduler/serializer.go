@@ -16,19 +16,21 @@ type Serializer struct {
 // RunTask runs task on this goroutine, or leaves it to the one that is running tasks.
 func (s *Serializer) RunTask(task func()) {
 	if s.acquireOrEnqueue(task) {
-		s.drainTasks(nil, task)
+		s.drainTasks(nil, false, task)
 	}
 }
 
 // SubmitTask is RunTask on one of workers.
 func (s *Serializer) SubmitTask(workers Scheduler, task func()) {
-	s.DelegateTask(workers, workers.Submit, task)
+	if s.acquireOrEnqueue(task) {
+		workers.Submit(func() { s.drainTasks(workers, false, task) })
+	}
 }
 
-// DelegateTask is SubmitTask for a caller that postpones workers.Submit: submit must pass its argument to that.
+// DelegateTask is SubmitTask in the background, for a caller that postpones the call: submit must pass its argument to workers.SubmitBackground.
 func (s *Serializer) DelegateTask(workers Scheduler, submit func(task func()), task func()) {
 	if s.acquireOrEnqueue(task) {
-		submit(func() { s.drainTasks(workers, task) })
+		submit(func() { s.drainTasks(workers, true, task) })
 	}
 }
 
@@ -44,7 +46,7 @@ func (s *Serializer) acquireOrEnqueue(task func()) (isAcquired bool) {
 }
 
 // drainTasks runs all tasks on this goroutine if workers is nil.
-func (s *Serializer) drainTasks(workers Scheduler, task func()) {
+func (s *Serializer) drainTasks(workers Scheduler, isBackground bool, task func()) {
 	for count := 0; workers == nil || count < maxTasksPerTurn; count++ {
 		task()
 		s.mutex.Lock()
@@ -57,5 +59,9 @@ func (s *Serializer) drainTasks(workers Scheduler, task func()) {
 		s.mutex.Unlock()
 	}
 	nextTask := task // A closure over task would move it to the heap in every call.
-	workers.Submit(func() { s.drainTasks(workers, nextTask) })
+	if nextTurn := func() { s.drainTasks(workers, isBackground, nextTask) }; isBackground {
+		workers.SubmitBackground(nextTurn)
+	} else {
+		workers.Submit(nextTurn)
+	}
 }

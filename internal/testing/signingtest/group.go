@@ -60,6 +60,8 @@ type EventQueue struct {
 func (q *EventQueue) Now() time.Time     { return q.now }
 func (q *EventQueue) Submit(task func()) { q.AfterFunc(0, task) }
 
+func (q *EventQueue) SubmitBackground(task func()) { q.Submit(task) }
+
 func (q *EventQueue) AfterFunc(delay time.Duration, task func()) scheduler.Timer {
 	return q.events.AddEvent(time.Duration(q.now.UnixNano())+delay, task)
 }

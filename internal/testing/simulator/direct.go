@@ -27,6 +27,8 @@ type clientScheduler struct{ group *Group }
 func (s clientScheduler) Now() time.Time     { return s.group.GetWallTime() }
 func (s clientScheduler) Submit(task func()) { s.group.ScheduleTask(0, task) }
 
+func (s clientScheduler) SubmitBackground(task func()) { s.Submit(task) }
+
 func (s clientScheduler) AfterFunc(delay time.Duration, task func()) scheduler.Timer {
 	return s.group.addEvent(delay, task)
 }

@@ -52,6 +52,8 @@ func (p *process) Submit(task func()) {
 	p.AfterFunc(0, func() { p.runWork(&p.cpu.workerQueue, 0, task) })
 }
 
+func (p *process) SubmitBackground(task func()) { p.Submit(task) }
+
 // Now does not follow later changes of the clock error, because the signing
 // service measures intervals with the monotonic reading of a real clock.
 func (p *process) Now() time.Time { return p.node.group.GetWallTime().Add(p.initialClockOffset) }

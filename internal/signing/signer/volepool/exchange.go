@@ -132,7 +132,7 @@ func (p *Pool) submitMessageLocked(e *exchange, from seat.Index, kind assisted.K
 
 // submitTaskLocked queues task under the mutex, which orders the tasks, and wakes a worker outside it.
 func (p *Pool) submitTaskLocked(e *exchange, task func()) {
-	e.serializer.DelegateTask(p.host.Scheduler, func(drainTasks func()) { p.addEffectLocked(func() { p.host.Scheduler.Submit(drainTasks) }) }, task)
+	e.serializer.DelegateTask(p.host.Scheduler, func(drainTasks func()) { p.addEffectLocked(func() { p.host.Scheduler.SubmitBackground(drainTasks) }) }, task)
 }
 
 // submitStepLocked runs step on a worker, unless the exchange has ended by then, and applies its result.
