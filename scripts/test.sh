@@ -4,15 +4,10 @@
 set -uo pipefail
 cd "$(dirname "$0")/.."
 source scripts/toolchain.env
-
-readonly process_packages=(./cmd/dilmun ./test)
-# These have a simulated clock, or none.
-readonly cpu_bound_packages=(./internal/testing/simulator/... ./internal/control/... ./internal/crypto/... ./internal/signing/coordinator ./internal/signing/signer/...)
-other_packages=$(go list ./... | grep -vxF "$(go list "${process_packages[@]}" "${cpu_bound_packages[@]}")") || exit
+source scripts/test-packages.sh
 
 status=0
 go test -timeout 60m "$@" "${cpu_bound_packages[@]}" || status=$?
-# The tests of placement take the longest, so they start first.
-go test -timeout 60m -p $((($(nproc) + 3) / 4)) "$@" ./internal/server/placement $other_packages || status=$?
+go test -timeout 60m -p $((($(nproc) + 3) / 4)) "$@" "${real_time_packages[@]}" || status=$?
 go test -timeout 90m -p 1 "$@" "${process_packages[@]}" || status=$?
 exit $status
