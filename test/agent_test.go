@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -87,11 +88,15 @@ func TestPythonExampleSignsThroughAgent(t *testing.T) {
 	key, err := c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{Label: "python-example"})
 	require.NoError(t, err)
 	runExample := func() ([]byte, error) {
-		return exec.CommandContext(c.ctx, "python3", "../examples/python/sign.py", agent.socketPath, "text").CombinedOutput()
+		output, err := exec.CommandContext(c.ctx, "python3", "../examples/python/sign.py", agent.socketPath, "text").CombinedOutput()
+		if err != nil {
+			err = fmt.Errorf("%w: %s", err, output)
+		}
+		return output, err
 	}
 	c.applyFault(history.ActionKill, 0, 1, 2)
 	output, err := runExample()
-	require.NoError(t, err, "%s", output)
+	require.NoError(t, err)
 	var result map[string]string
 	require.NoError(t, json.Unmarshal(output, &result))
 	signature, err := hex.DecodeString(result["signature"])

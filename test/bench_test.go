@@ -34,7 +34,7 @@ func TestBenchMeasuresTwoGroupsWithKilledNodes(t *testing.T) {
 	for _, node := range c.listNodes() {
 		require.Equal(t, node != 3 && node != 9, c.IsRunning(node), "node %d", node)
 	}
-	c.requireCommand(nil, "check-history", historyPath)
+	c.checkHistory(historyPath)
 
 	series, err := os.Open(seriesPath)
 	require.NoError(t, err)

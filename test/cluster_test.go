@@ -154,15 +154,17 @@ func (c *cluster) runCommand(arguments ...string) (stdout, stderr string, err er
 	command := exec.CommandContext(c.ctx, executable, arguments...)
 	command.Env = append(os.Environ(), "DILMUN_PROFILE="+c.GetProfilePath())
 	command.Stdout, command.Stderr = &outputBuffer, &errorBuffer
-	err = command.Run()
+	if err = command.Run(); err != nil {
+		err = fmt.Errorf("%w: %s", err, &errorBuffer)
+	}
 	return outputBuffer.String(), errorBuffer.String(), err
 }
 
 // requireCommand runs a command with --json, and decodes its first line into result unless that is nil.
 func (c *cluster) requireCommand(result any, arguments ...string) {
 	c.t.Helper()
-	stdout, stderr, err := c.runCommand(append(arguments, "--json")...)
-	require.NoError(c.t, err, "dilmun %v:\n%s%s", arguments, stdout, stderr)
+	stdout, _, err := c.runCommand(append(arguments, "--json")...)
+	require.NoError(c.t, err, "dilmun %v:\n%s", arguments, stdout)
 	if result != nil {
 		require.NoError(c.t, json.NewDecoder(strings.NewReader(stdout)).Decode(result), stdout)
 	}

@@ -10,11 +10,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -92,8 +94,7 @@ func (c *cluster) replayTrace(duration time.Duration, events []history.Event) (o
 	require.NoError(c.t, os.WriteFile(tracePath, trace.Bytes(), 0o600))
 	c.requireCommand(&outcome.summary, "bench", "--trace", tracePath, "--history", historyPath)
 	c.t.Logf("%v", &outcome.summary)
-	var report history.Report
-	c.requireCommand(&report, "check-history", historyPath, "--trace", tracePath)
+	report := c.checkHistory(historyPath, "--trace", tracePath)
 	require.EqualValues(c.t, outcome.summary.SignCount, report.SignCount)
 
 	file, err := os.Open(historyPath)
@@ -104,6 +105,38 @@ func (c *cluster) replayTrace(duration time.Duration, events []history.Event) (o
 		return nil
 	}))
 	return outcome
+}
+
+// checkHistory requires that `dilmun check-history` with arguments finds no violation.
+func (c *cluster) checkHistory(arguments ...string) (report *history.Report) {
+	c.t.Helper()
+	stdout, stderr, err := c.runCommand(slices.Concat([]string{"check-history", "--json"}, arguments)...)
+	require.NoError(c.t, json.NewDecoder(strings.NewReader(stdout)).Decode(&report), stderr)
+	c.requireNoViolations(report)
+	require.NoError(c.t, err, stderr)
+	return report
+}
+
+// requireNoViolations fails once for each violation, so that racereport can tell a refusal from a wrong result.
+func (c *cluster) requireNoViolations(report *history.Report) {
+	c.t.Helper()
+	for _, violation := range report.Violations {
+		assert.NoError(c.t, fmt.Errorf("rule %s: %s", violation.Rule, violation.Message), "line %d of the history", violation.Line)
+	}
+	if report.ViolationCount > 0 {
+		c.t.FailNow()
+	}
+}
+
+// requireNoRefusal fails with the first error of a signature, also if the faults of the trace excuse it.
+func (o *traceOutcome) requireNoRefusal(t *testing.T) {
+	t.Helper()
+	for _, record := range o.records {
+		if record.Operation == history.OperationSign && record.Error != "" {
+			require.NoError(t, fmt.Errorf("%s: %s", record.Error, record.ErrorMessage))
+		}
+	}
+	require.Zero(t, o.summary.RefusedCount)
 }
 
 // listSigners returns the nodes that signed a request which was scheduled from fromS and answered before untilS.
@@ -174,7 +207,7 @@ func (c *cluster) startLoadWithOutage(keys []client.Key, allowed *outage) (stopL
 		}))
 		report, err := history.CheckRecords(&checked, nil, history.NewOptions())
 		require.NoError(c.t, err)
-		require.Empty(c.t, report.Violations)
+		c.requireNoViolations(report)
 		require.Positive(c.t, report.SignCount)
 	}
 }
@@ -212,7 +245,7 @@ func TestTraceWithWipedAndRestoredDisks(t *testing.T) {
 		makeFault(11, history.ActionKill, nodes[0]),
 		makeFault(11.5, history.ActionStart, nodes[0]),
 	})
-	require.Zero(t, outcome.summary.RefusedCount)
+	outcome.requireNoRefusal(t)
 	c.waitForRecovery()
 	c.forceSigners(outcome.listKeys(), nodes[:4]...)
 }

@@ -17,13 +17,16 @@ import (
 // maxInconclusivePercent keeps a machine on which few tests finish from passing a package.
 const maxInconclusivePercent = 20
 
+const refusalCodes = `(overloaded|no_quorum|unavailable|no_capacity)`
+
 var (
 	crashPattern = regexp.MustCompile(`DATA RACE|race detected|crashed or has a data race|(?m:^(panic|fatal error): )`)
 	// failurePattern matches one failed assertion of testify, without the text that its caller has added.
 	failurePattern = regexp.MustCompile(`(?s)\n\s+Error:\s+(.*?)\n\s+Test:`)
-	// refusalPattern matches the error of a call that should have succeeded, or have given a final error.
-	refusalPattern = regexp.MustCompile(`^Received unexpected error:(?s:.*)(\b(overloaded|no_quorum|unavailable): |deadline exceeded)` +
-		`|^Not equal:(?s:.*)actual +: "(overloaded|no_quorum|unavailable)"`)
+	// refusalPattern matches the error of a call that should have succeeded, or have given a final error, also in a history.
+	refusalPattern = regexp.MustCompile(`^Received unexpected error:(?s:.*)(\b` + refusalCodes + `: |deadline exceeded)` +
+		`|^Received unexpected error:\s+rule (latency: |refusal: .* failed with ` + refusalCodes + ` while )` +
+		`|^Not equal:(?s:.*)actual +: "` + refusalCodes + `"`)
 	// wrongResultPattern finds a wrong result that an error names beside a refusal.
 	wrongResultPattern = regexp.MustCompile(`invalid|mismatch|violation|corrupt`)
 	// latenessPattern matches a duration above its bound.
@@ -48,6 +51,13 @@ func (o *testOutput) addEvent(e event) {
 	} else if e.OutputType == "error-continue" && len(o.failures) > 0 {
 		o.failures[len(o.failures)-1] += e.Output
 	}
+}
+
+// formatFailure repeats the failures before the line with the verdict, because the logs of the nodes follow them in the output.
+func (o *testOutput) formatFailure() string {
+	text := o.text.String()
+	verdictIndex := strings.LastIndex(strings.TrimSuffix(text, "\n"), "\n") + 1
+	return text[:verdictIndex] + strings.Join(o.failures, "") + text[verdictIndex:]
 }
 
 // findRefusal returns the error of a failed assertion if it is a refusal or a late answer, and otherwise "".
@@ -126,7 +136,7 @@ func writeReport(input io.Reader, output io.Writer) (hasPassed bool, err error) 
 				fmt.Fprintf(output, "inconclusive: %s: %s\n", e.Test, findRefusal(current.failures[0]))
 			default:
 				result.failedCount++
-				fmt.Fprint(output, current.text.String())
+				fmt.Fprint(output, current.formatFailure())
 			}
 			// The name of a subtest may contain slashes, so each prefix may be its parent.
 			for index, character := range e.Test {

@@ -15,6 +15,7 @@ func TestOnlyAFewRefusalsAndTimeoutsAreTolerated(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	for tests, isPassExpected := range map[string]bool{
 		"Pass": true, "Refusal": true, "RefusalInSubtest": true, "RefusalInsteadOfDenial": true, "LateAnswer": true,
+		"RefusalInAHistory": true, "DenialInAHistory": false, "ReusedNonceInAHistory": false,
 		"WrongEpoch": false, "SuccessInsteadOfRefusal": false, "InvalidSignature": false, "RefusalAndFatal": false,
 		"RefusalAndRaceOfANode": false, "RaceOutsideATest": false, "Panic": false,
 		"InvalidSignatureBesideARefusal": false, "WrongEpochAfterALoggedRefusal": false,

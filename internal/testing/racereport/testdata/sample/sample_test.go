@@ -30,6 +30,20 @@ func TestRefusalInsteadOfDenial(t *testing.T) {
 
 func TestLateAnswer(t *testing.T) { require.LessOrEqual(t, 2500*time.Millisecond, 2*time.Second) }
 
+func TestRefusalInAHistory(t *testing.T) {
+	assert.NoError(t, errors.New("rule latency: the answer took 2.1s, expected at most 2s"))
+	assert.NoError(t, errors.New("rule refusal: sign at 5 us failed with overloaded while group 0 had 4 members: the queue is full"))
+}
+
+func TestDenialInAHistory(t *testing.T) {
+	assert.NoError(t, errors.New("rule refusal: sign at 5 us failed with key_disabled while group 0 had 4 members: the key is disabled"))
+}
+
+func TestReusedNonceInAHistory(t *testing.T) {
+	TestRefusalInAHistory(t)
+	assert.NoError(t, errors.New("rule nonce: the signature has the same nonce 01 as line 2"))
+}
+
 func TestWrongEpoch(t *testing.T) { require.Less(t, 3, 2, "%v", errRefusal) }
 
 func TestSuccessInsteadOfRefusal(t *testing.T) { require.Equal(t, code("no_quorum"), code("")) }
