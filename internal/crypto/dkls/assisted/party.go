@@ -24,7 +24,7 @@ import (
 )
 
 // MaxCount bounds Batch.Count.
-const MaxCount = 512
+const MaxCount = 2048
 
 // keySize is the length of a seed, a channel key and a public key.
 const keySize = 32

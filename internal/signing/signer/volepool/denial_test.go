@@ -163,10 +163,10 @@ func TestReserveThatItsSenderHasErasedCostsNoAttempt(t *testing.T) {
 	const reserveBatchCount = 16
 	g := newECDSAGroup(t, 1, seat.Full)
 	pool := getPool(g, 0)
-	for index := range reserveBatchCount + maxReserveSize/assisted.MaxCount + 8 {
+	for index := range reserveBatchCount + maxReserveSize/largeBatchSize + 8 {
 		var started *exchange
 		pool.updateState(func() {
-			pool.sessions.count, started = reserveBatchCount*assisted.MaxCount, pool.startExchangeLocked(1, assisted.MaxCount)
+			pool.sessions.count, started = reserveBatchCount*largeBatchSize, pool.startExchangeLocked(1, largeBatchSize)
 		})
 		g.AdvanceTime(time.Second / startBudget)
 		if index >= reserveBatchCount {

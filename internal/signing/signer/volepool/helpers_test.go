@@ -188,7 +188,11 @@ func TestSenderWithAWrongInputIsNamedAfterTheChangeToOT(t *testing.T) {
 func TestRule9OffersAreLimitedInSizeRateAndMemory(t *testing.T) {
 	signingtest.UseDefaultSource(t)
 	const offerCount = 2 * startBudget
-	for _, hasRule := range []bool{false, true} {
+	for _, test := range []struct {
+		hasRule             bool
+		size                uint16
+		expectedAnswerCount int
+	}{{false, largeBatchSize, offerCount}, {true, largeBatchSize, startBudget}, {true, assisted.MaxCount, startBudget * largeBatchSize / assisted.MaxCount}} {
 		g := newECDSAGroup(t, 1, seat.Full)
 		g.AdvanceTime(time.Second)
 		pool, answerCount := getPool(g, targetSeat), 0
@@ -197,15 +201,15 @@ func TestRule9OffersAreLimitedInSizeRateAndMemory(t *testing.T) {
 		injectMessage(g, assisted.KindOffer, exchangeName{3, 2, 0, 1}, []byte{31: 9})
 		require.Empty(t, pool.exchanges)
 		g.AdvanceTime(time.Second)
-		if !hasRule {
+		if !test.hasRule {
 			pool.links[corruptSeat].startLimiters[2] = rate.NewLimiter(rate.Inf, 0)
 		}
 		for i := range offerCount {
-			injectMessage(g, assisted.KindOffer, exchangeName{corruptSeat, 2, uint64(i), assisted.MaxCount}, []byte{31: 9})
+			injectMessage(g, assisted.KindOffer, exchangeName{corruptSeat, 2, uint64(i), test.size}, []byte{31: 9})
 			g.AdvanceTime(0)
 			require.Len(t, pool.exchanges, 1)
 		}
-		require.Equal(t, map[bool]int{false: offerCount, true: startBudget}[hasRule], answerCount)
+		require.Equal(t, test.expectedAnswerCount, answerCount)
 	}
 }
 

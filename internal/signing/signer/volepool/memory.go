@@ -6,15 +6,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 )
 
-// moveOffHeap maps memory for a full batch, until b is unreachable. On the heap, the garbage
+// moveOffHeap maps memory for a large batch, until b is unreachable. On the heap, the garbage
 // collector would allow as much garbage again, and the reserve would take twice its size.
 // No slice of b.halves may outlive b, and vole.Half must have no pointers.
 func (b *batch) moveOffHeap() {
-	if len(b.halves) < assisted.MaxCount {
+	if len(b.halves) < largeBatchSize {
 		return
 	}
 	memory, err := unix.Mmap(-1, 0, len(b.halves)*int(unsafe.Sizeof(vole.Half{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)

@@ -22,6 +22,7 @@ import (
 //	stale           | a shard 8 | its epoch 8 | the ID of each exchange with which S will not sign in it 8 |
 //	                | also sent, without an ID, when S applies the epoch |
 //	hello           | 1 in the answer |                                     to any member
+//	                | the count in its header is the largest batch that the author accepts |
 //	pause           |                                                       to all members
 const (
 	kindInvitation = assisted.KindCount + iota
@@ -114,10 +115,12 @@ func (p *Pool) ReceivePairwise(from seat.Index, payload []byte) {
 			p.scheduleSweepLocked(sweepDelay)
 		}
 		p.unreachable, link.peerReserveSize = p.unreachable.Without(from), reserveSize
-		if h.Incarnation != link.peerIncarnation && link.peerIncarnation != 0 {
-			p.eraseLinkLocked(from)
+		if h.Incarnation != link.peerIncarnation {
+			if link.peerIncarnation != 0 {
+				p.eraseLinkLocked(from)
+			}
+			link.peerIncarnation, link.peerMaxBatchSize = h.Incarnation, 0
 		}
-		link.peerIncarnation = h.Incarnation
 		p.dispatchMessageLocked(from, h.Kind, h.Name, payload[headerSize:])
 	})
 }
@@ -128,8 +131,8 @@ func (p *Pool) dispatchMessageLocked(from seat.Index, kind assisted.Kind, name e
 	isStart := kind == assisted.KindOffer || kind == kindInvitation || kind == kindSetupRequest
 	switch {
 	case kind == kindHello:
-		if len(body) == 0 {
-			p.sendMessageLocked(from, kindHello, exchangeName{}, []byte{1})
+		if p.links[from].peerMaxBatchSize = max(int(name.Count), largeBatchSize); len(body) == 0 {
+			p.sendHelloLocked(from, []byte{1})
 		}
 	case kind == kindPause:
 		p.pauseHelpersLocked()
@@ -139,7 +142,7 @@ func (p *Pool) dispatchMessageLocked(from seat.Index, kind assisted.Kind, name e
 		p.handleEndLocked(from, name, fields.ReadUint64())
 	case kind >= kindEnd || isAssisted != (kind < kindInvitation) || !isAssisted && !isPartner:
 		p.host.InvalidMessages.Add(1)
-	case e != nil && e.exchangeName != name, isStart && !p.links[from].startLimiters[name.getPartner(from)].AllowN(p.getTime(), 1):
+	case e != nil && e.exchangeName != name, isStart && !p.links[from].startLimiters[name.getPartner(from)].AllowN(p.getTime(), computeStartCost(int(name.Count))):
 		p.host.DroppedMessages.Add(1)
 	case e != nil:
 		p.submitMessageLocked(e, from, kind, body)
@@ -149,6 +152,10 @@ func (p *Pool) dispatchMessageLocked(from seat.Index, kind assisted.Kind, name e
 	case kind == kindVOLERequest:
 		p.sendEndLocked(name, ^uint64(0))
 	}
+}
+
+func (p *Pool) sendHelloLocked(to seat.Index, body []byte) {
+	p.sendMessageLocked(to, kindHello, exchangeName{Count: assisted.MaxCount}, body)
 }
 
 func (p *Pool) sendEndLocked(name exchangeName, index uint64) {

@@ -20,6 +20,10 @@ const (
 	// A batch from helpers shares 11 key exchanges among at least minBatchSize VOLEs, and among batchFactor times the demand or the reserve.
 	minBatchSize = 32
 	batchFactor  = 8
+	// A batch above largeBatchSize needs all members to announce a higher limit, and adds at most half of its target to the reserve.
+	// It also needs one of half its size to have taken less than fastBatchTime, so that it is not late on a slow link.
+	largeBatchSize = 512
+	fastBatchTime  = helperDelay / 2
 	// The reserve serves for reservePeriod while a member is away. Refreshes bar it from more and more shards, so it is replaced
 	// after reserveAge. It has reserveWeight VOLEs per peer for each session of that time; more would exceed 25 kB per signature while it grows.
 	reservePeriod  = 5 * time.Minute
@@ -103,21 +107,16 @@ func (p *Pool) requestBatchLocked(peer seat.Index) {
 	if p.isClosed || link.exchanges[sourceHelpers] != nil || !p.areHelpersAvailableLocked() || now.Sub(link.helperFailureTime) < retryDelay {
 		return
 	}
+	count := p.selectBatchSizeLocked(peer)
 	// A peer can make each batch end at once. Half of the budget is left for its own batches and for setups.
-	if !p.links[p.host.Seat].startLimiters[peer].AllowN(now, 2) {
+	if !p.links[p.host.Seat].startLimiters[peer].AllowN(now, 2*computeStartCost(count)) {
 		link.helperFailureTime = now
 		return
 	}
-	count := batchFactor * link.demand.addEvents(0, now, demandPeriod)
-	if size, targetSize := p.measureReserveLocked(peer); size < targetSize {
-		count = batchFactor * targetSize
-	}
 	if link.retryCount++; link.helperFailureTime.IsZero() {
 		link.retryCount = 0
-	} else {
-		count = minBatchSize
 	}
-	e := p.startExchangeLocked(peer, min(max(count, minBatchSize), assisted.MaxCount))
+	e := p.startExchangeLocked(peer, count)
 	p.host.Scheduler.AfterFunc(helperDelay, func() {
 		p.updateState(func() {
 			if !e.isEnded {
@@ -128,6 +127,30 @@ func (p *Pool) requestBatchLocked(peer seat.Index) {
 		})
 	})
 }
+
+// selectBatchSizeLocked also asks the members for their limit that have announced none, if it matters.
+func (p *Pool) selectBatchSizeLocked(peer seat.Index) int {
+	link := &p.links[peer]
+	if !link.helperFailureTime.IsZero() {
+		link.provenBatchSize = 0
+		return minBatchSize
+	}
+	count := max(batchFactor*link.demand.addEvents(0, p.getTime(), demandPeriod), minBatchSize)
+	if size, targetSize := p.measureReserveLocked(peer); size < targetSize {
+		count = max(count, min(batchFactor*targetSize, largeBatchSize), targetSize/2)
+	}
+	limit := min(2*link.provenBatchSize, assisted.MaxCount)
+	for member := range p.getPeers().All() {
+		announced := p.links[member].peerMaxBatchSize
+		if limit = min(limit, announced); announced == 0 && count > largeBatchSize {
+			p.sendHelloLocked(member, nil)
+		}
+	}
+	return min(count, max(limit, largeBatchSize))
+}
+
+// computeStartCost returns the part of startBudget that a batch of count VOLEs takes, or a setup if count is 0.
+func computeStartCost(count int) int { return max((count+largeBatchSize-1)/largeBatchSize, 1) }
 
 // requestOTLocked brings missingCount VOLEs in flight, on a setup that may serve minGeneration.
 func (p *Pool) requestOTLocked(peer seat.Index, minGeneration uint64, missingCount, batchSize int) {
@@ -172,12 +195,15 @@ func (p *Pool) storeHalvesLocked(e *exchange, halves []vole.Half) {
 	e.storedCount, link.stalledReceivers = e.storedCount+uint64(len(halves)), link.stalledReceivers.Without(e.Receiver)
 	if e.Sender == p.host.Seat {
 		// The limits of S are wider, so that it has what R names.
-		link.sent.eraseBatches(p.reportErasuresLocked(link.sent.addBatch(stored, maxReserveSize+8*assisted.MaxCount, 2*maxBatchCount, 2*maxBatchAge)))
+		link.sent.eraseBatches(p.reportErasuresLocked(link.sent.addBatch(stored, maxReserveSize+8*largeBatchSize, 2*maxBatchCount, 2*maxBatchAge)))
 	} else {
 		_, targetSize := p.measureReserveLocked(peer)
-		p.discardVOLEsLocked(peer, link.received.addBatch(stored, targetSize+2*assisted.MaxCount, maxBatchCount, maxBatchAge))
+		p.discardVOLEsLocked(peer, link.received.addBatch(stored, targetSize+2*largeBatchSize, maxBatchCount, maxBatchAge))
 		if link.isEstablished = true; e.source == sourceHelpers {
-			link.helperFailureTime = time.Time{}
+			link.helperFailureTime, link.provenBatchSize = time.Time{}, max(link.provenBatchSize, len(halves))
+			if e.deadline.Sub(now) < exchangeTimeout-fastBatchTime {
+				link.provenBatchSize = 0
+			}
 			p.scheduleSweepLocked(sweepInterval)
 		} else if stored.firstIndex == 0 {
 			p.metrics.setups.Inc()
@@ -285,7 +311,7 @@ func (p *Pool) startRenewalLocked() bool {
 func (p *Pool) maintainLinkLocked(peer seat.Index) {
 	p.startRenewalLocked()
 	if p.unreachable.Has(peer) {
-		p.sendMessageLocked(peer, kindHello, exchangeName{}, nil)
+		p.sendHelloLocked(peer, nil)
 		return
 	}
 	link := &p.links[peer]
