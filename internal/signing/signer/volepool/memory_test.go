@@ -16,7 +16,7 @@ func TestFullBatchLeavesNoCopyOnTheHeap(t *testing.T) {
 		halves[i].Key[0] = byte(i)
 	}
 	var s stock
-	s.addBatch(&batch{origin: &exchange{}, halves: halves, size: len(halves)}, maxReserveSize, maxBatchCount, maxBatchAge)
+	s.addBatch(&batch{origin: &exchange{}, halves: halves, size: len(halves)}, maxReserveSize, maxBatchCount, maxBatchAge, nil)
 	require.Equal(t, make([]vole.Half, assisted.MaxCount), halves)
 	runtime.GC()
 	last := s.takeVOLE(s.batches[0], assisted.MaxCount-1)

@@ -43,6 +43,8 @@ type stock struct {
 	batches []*batch
 	// singles holds R's VOLEs that only a token can claim, or those of S that a later one has overtaken.
 	singles []*batch
+	// No batch or single was stored before oldestTime.
+	oldestTime time.Time
 }
 
 // findSingle returns the single of an unused VOLE, or nil. Most tokens are redeemed soon, so it begins with the newest.
@@ -93,16 +95,28 @@ func (s *stock) takeVOLE(b *batch, index uint64) *batch {
 	return taken
 }
 
-// addBatch returns the argument for eraseBatches that selects the oldest batches beyond the limits.
-func (s *stock) addBatch(added *batch, maxSize, maxCount int, maxAge time.Duration) (isSurplus func(*batch) bool) {
+// addBatch erases the oldest batches beyond the limits, each after a call of onErase, and the singles that have expired.
+func (s *stock) addBatch(added *batch, maxSize, maxCount int, maxAge time.Duration, onErase func(*batch)) {
 	added.moveOffHeap()
 	s.batches = append(s.batches, added)
-	size, count := s.sumSizes(time.Time{}), len(s.batches)
-	return func(b *batch) bool {
-		size, count = size-b.size, count-1
-		age := added.storeTime.Sub(b.storeTime)
-		// R keeps a token's VOLE as long as S does. If only S redeemed the token, the attempt would fail.
-		return b.size > 0 && (size >= maxSize || count >= maxCount || age > maxAge) || age > 2*maxBatchAge
+	for size := s.sumSizes(time.Time{}); ; s.batches[0], s.batches = nil, s.batches[1:] {
+		oldest := s.batches[0]
+		if size -= oldest.size; size < maxSize && len(s.batches) <= maxCount && added.storeTime.Sub(oldest.storeTime) <= maxAge {
+			break
+		}
+		onErase(oldest)
+		clear(oldest.halves)
+	}
+	// R keeps a token's VOLE as long as S does. If only S redeemed the token, the attempt would fail.
+	if expiryTime := added.storeTime.Add(-2 * maxBatchAge); s.oldestTime.Before(expiryTime) {
+		s.oldestTime = added.storeTime
+		s.eraseBatches(func(b *batch) bool {
+			isExpired := b.storeTime.Before(expiryTime)
+			if !isExpired && b.storeTime.Before(s.oldestTime) {
+				s.oldestTime = b.storeTime
+			}
+			return isExpired
+		})
 	}
 }
 

@@ -195,10 +195,10 @@ func (p *Pool) storeHalvesLocked(e *exchange, halves []vole.Half) {
 	e.storedCount, link.stalledReceivers = e.storedCount+uint64(len(halves)), link.stalledReceivers.Without(e.Receiver)
 	if e.Sender == p.host.Seat {
 		// The limits of S are wider, so that it has what R names.
-		link.sent.eraseBatches(p.reportErasuresLocked(link.sent.addBatch(stored, maxReserveSize+8*largeBatchSize, 2*maxBatchCount, 2*maxBatchAge)))
+		link.sent.addBatch(stored, maxReserveSize+8*largeBatchSize, 2*maxBatchCount, 2*maxBatchAge, p.reportErasureLocked)
 	} else {
 		_, targetSize := p.measureReserveLocked(peer)
-		p.discardVOLEsLocked(peer, link.received.addBatch(stored, targetSize+2*largeBatchSize, maxBatchCount, maxBatchAge))
+		link.received.addBatch(stored, targetSize+2*largeBatchSize, maxBatchCount, maxBatchAge, p.reportErasureLocked)
 		if link.isEstablished = true; e.source == sourceHelpers {
 			link.helperFailureTime, link.provenBatchSize = time.Time{}, max(link.provenBatchSize, len(halves))
 			if e.deadline.Sub(now) < exchangeTimeout-fastBatchTime {
@@ -214,18 +214,20 @@ func (p *Pool) storeHalvesLocked(e *exchange, halves []vole.Half) {
 
 // discardVOLEsLocked erases batches of R.
 func (p *Pool) discardVOLEsLocked(peer seat.Index, isSelected func(*batch) bool) {
-	p.links[peer].received.eraseBatches(p.reportErasuresLocked(isSelected))
-}
-
-// reportErasuresLocked extends isSelected, so that the partner erases the selected batches from helpers too. The others are small.
-func (p *Pool) reportErasuresLocked(isSelected func(*batch) bool) func(*batch) bool {
-	return func(b *batch) bool {
+	p.links[peer].received.eraseBatches(func(b *batch) bool {
 		isErased := isSelected(b)
-		if name := b.origin.exchangeName; isErased && b.size > 0 && b.origin.source == sourceHelpers {
-			name.Count = 0 // With a count, the end means that the batch has failed.
-			p.sendEndLocked(name, b.firstIndex)
+		if isErased {
+			p.reportErasureLocked(b)
 		}
 		return isErased
+	})
+}
+
+// reportErasureLocked makes the partner erase a batch from helpers too. The others are small.
+func (p *Pool) reportErasureLocked(b *batch) {
+	if name := b.origin.exchangeName; b.size > 0 && b.origin.source == sourceHelpers {
+		name.Count = 0 // With a count, the end means that the batch has failed.
+		p.sendEndLocked(name, b.firstIndex)
 	}
 }
 
