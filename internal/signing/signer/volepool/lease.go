@@ -67,58 +67,60 @@ func (p *Pool) addVOLELocked(lease *Lease, b *batch, index uint64) {
 // OpenLease starts to supply a lease, or revokes it if its shard has been refreshed. The tokens are
 // the coordinator's, for the VOLEs in which this member is R and S, and are indexed by peer.
 func (p *Pool) OpenLease(lease *Lease, receivedTokens, sentTokens *[seat.Count]wire.VOLEToken) {
-	p.updateState(func() {
-		// The shard may have been refreshed since the session read its share.
-		if p.isClosed || lease.MinGeneration < p.shardGenerations[lease.Shard] {
-			lease.status.IsRevoked = true
-			return
-		}
-		// The ring installs a share before it reports the activation.
-		p.activateGenerationLocked(lease.Shard, lease.MinGeneration)
-		p.resetUnauthorizedLinksLocked()
-		wasIdle := p.isIdleLocked()
-		p.requiredGeneration, p.lastUseTime = max(p.requiredGeneration, lease.MinGeneration), p.getTime()
-		// The reserve grows in steps.
-		if p.sessions.addEvents(reserveWeight, p.lastUseTime, reserveAge)%minBatchSize == 1 || wasIdle {
-			p.scheduleSweepLocked(sweepDelay)
-		}
-		unready := lease.Peers.Filter(func(peer seat.Index) bool {
-			return !p.links[peer].isEstablished && p.selectBatchLocked(peer, lease.MinGeneration) == nil
-		})
-		if unready != 0 && lease.HasAlternative {
-			lease.status.IsRevoked, lease.status.Suspects = true, unready
-			p.scheduleSweepLocked(0)
-			return
-		}
-		p.endStalledSetupsLocked(lease.Peers)
-		p.leases, p.recentShards = append(p.leases, lease), [2]uint32{lease.Shard, p.recentShards[0]}
-		for peer := range lease.Peers.All() {
-			link, received, sent := &p.links[peer], &receivedTokens[peer], &sentTokens[peer]
-			link.demand.addEvents(1, p.lastUseTime, demandPeriod)
-			if *sent != (wire.VOLEToken{}) {
-				p.redeemTokenLocked(lease, link.sent.findVOLE(sent.ID), sent)
-			}
-			if *received == (wire.VOLEToken{}) || !p.redeemTokenLocked(lease, link.received.findSingle(received.ID), received) {
-				p.supplyLeaseLocked(lease, peer)
-			}
-		}
-		if lease.status.Supplied != lease.Peers {
-			p.metrics.waits.Inc()
-		}
+	p.updateState(func() { p.openLeaseLocked(lease, receivedTokens, sentTokens) })
+}
+
+func (p *Pool) openLeaseLocked(lease *Lease, receivedTokens, sentTokens *[seat.Count]wire.VOLEToken) {
+	// The shard may have been refreshed since the session read its share.
+	if p.isClosed || lease.MinGeneration < p.shardGenerations[lease.Shard] {
+		lease.status.IsRevoked = true
+		return
+	}
+	// The ring installs a share before it reports the activation.
+	p.activateGenerationLocked(lease.Shard, lease.MinGeneration)
+	p.resetUnauthorizedLinksLocked()
+	wasIdle := p.isIdleLocked()
+	p.requiredGeneration, p.lastUseTime = max(p.requiredGeneration, lease.MinGeneration), p.getTime()
+	// The reserve grows in steps.
+	if p.sessions.addEvents(reserveWeight, p.lastUseTime, reserveAge)%minBatchSize == 1 || wasIdle {
+		p.scheduleSweepLocked(sweepDelay)
+	}
+	unready := lease.Peers.Filter(func(peer seat.Index) bool {
+		return !p.links[peer].isEstablished && p.selectBatchLocked(peer, lease.MinGeneration) == nil
 	})
+	if unready != 0 && lease.HasAlternative {
+		lease.status.IsRevoked, lease.status.Suspects = true, unready
+		p.scheduleSweepLocked(0)
+		return
+	}
+	p.endStalledSetupsLocked(lease.Peers)
+	p.leases, p.recentShards = append(p.leases, lease), [2]uint32{lease.Shard, p.recentShards[0]}
+	for peer := range lease.Peers.All() {
+		link, received, sent := &p.links[peer], &receivedTokens[peer], &sentTokens[peer]
+		link.demand.addEvents(1, p.lastUseTime, demandPeriod)
+		if *sent != (wire.VOLEToken{}) {
+			p.redeemTokenLocked(lease, link.sent.findVOLE(sent.ID), sent)
+		}
+		if *received == (wire.VOLEToken{}) || !p.redeemTokenLocked(lease, link.received.findSingle(received.ID), received) {
+			p.supplyLeaseLocked(lease, peer)
+		}
+	}
+	if lease.status.Supplied != lease.Peers {
+		p.metrics.waits.Inc()
+	}
 }
 
 // CloseLease erases the lease's VOLEs and replaces them. The refill waits until
 // now, so that it does not delay the session's own rounds.
-func (p *Pool) CloseLease(lease *Lease) {
-	p.updateState(func() {
-		p.leases = slices.DeleteFunc(p.leases, func(other *Lease) bool { return other == lease })
-		for peer := range lease.Peers.All() {
-			if lease.Pairs[peer].Erase(); lease.status.Supplied.Has(peer) {
-				p.refillStockLocked(peer, lease.MinGeneration)
-			}
+func (p *Pool) CloseLease(lease *Lease) { p.updateState(func() { p.closeLeaseLocked(lease) }) }
+
+func (p *Pool) closeLeaseLocked(lease *Lease) {
+	p.leases = slices.DeleteFunc(p.leases, func(other *Lease) bool { return other == lease })
+	for peer := range lease.Peers.All() {
+		if lease.Pairs[peer].Erase(); lease.status.Supplied.Has(peer) {
+			p.refillStockLocked(peer, lease.MinGeneration)
 		}
-	})
+	}
 }
 
 // GetLeaseStatus returns the current status of an open lease.
