@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // Difference is one field that differs between two topologies.
@@ -20,19 +22,28 @@ type Difference struct {
 
 // ListDifferences compares the JSON forms, so it covers every order and setting. It ignores Version.
 func ListDifferences(previous, next *Topology) []Difference {
-	return appendDifferences(nil, "", indexFields(previous), indexFields(next))
+	isUnchanged := map[int]bool{}
+	for number := range min(len(previous.Groups), len(next.Groups)) {
+		isUnchanged[number] = bytes.Equal(encodeObject(&previous.Groups[number]), encodeObject(&next.Groups[number]))
+	}
+	return appendDifferences(nil, "", indexFields(previous, isUnchanged), indexFields(next, isUnchanged))
 }
 
 // indexFields returns the JSON form of t, with nodes and groups indexed by number and credentials by ID.
-func indexFields(t *Topology) map[string]any {
-	fields, groups, nodes, credentials := convertToObject(t), map[string]any{}, map[string]any{}, map[string]any{}
+func indexFields(t *Topology, omittedGroups map[int]bool) map[string]any {
+	rest := *t
+	rest.Groups, rest.Credentials = nil, nil
+	fields, groups, nodes, credentials := convertToObject(&rest), map[string]any{}, map[string]any{}, map[string]any{}
 	for number := range t.Groups {
+		if omittedGroups[number] {
+			continue
+		}
 		group := convertToObject(&t.Groups[number])
 		delete(group, "members")
 		groups[strconv.Itoa(number)] = group
-	}
-	for node := range t.GetNodeCount() {
-		nodes[strconv.Itoa(node)] = convertToObject(t.GetMember(node))
+		for _, node := range ListNodes(uint16(number), seat.Full) {
+			nodes[strconv.Itoa(node)] = convertToObject(t.GetMember(node))
+		}
 	}
 	for i := range t.Credentials {
 		credentials[t.Credentials[i].ID] = convertToObject(&t.Credentials[i])
@@ -44,12 +55,15 @@ func indexFields(t *Topology) map[string]any {
 	return fields
 }
 
+func encodeObject(value any) []byte {
+	data, _ := json.Marshal(value) // The parts of a topology always encode.
+	return data
+}
+
 func convertToObject(value any) (object map[string]any) {
-	// The parts of a topology are JSON objects, so neither step fails.
-	data, _ := json.Marshal(value)
-	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder := json.NewDecoder(bytes.NewReader(encodeObject(value)))
 	decoder.UseNumber()
-	_ = decoder.Decode(&object)
+	_ = decoder.Decode(&object) // Each part is a JSON object.
 	return object
 }
 

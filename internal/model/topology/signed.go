@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -134,7 +135,7 @@ func ParseReceived(data []byte, rootKey roster.Key) (*Signed, error) {
 func CheckValueCount(data []byte) error {
 	var outer struct{ Topology json.RawMessage }
 	// Parse reports an oversized document, and invalid JSON, before it decodes anything.
-	if len(data) <= MaxDocumentSize && json.Valid(data) {
+	if len(data) <= MaxDocumentSize && bytes.Count(data, []byte{','}) > maxEnvelopeCommaCount && json.Valid(data) {
 		_ = json.Unmarshal(data, &outer) // A document that is no object has no body.
 		if count := bytes.Count(data, []byte{','}) - bytes.Count(outer.Topology, []byte{','}); count > maxEnvelopeCommaCount {
 			return fmt.Errorf("the topology has %d values outside its signed body, expected at most %d", count, maxEnvelopeCommaCount)
@@ -159,19 +160,13 @@ func ParseWithoutOrders(data []byte, rootKey roster.Key) (*Signed, error) {
 	if len(data) > MaxDocumentSize {
 		return nil, fmt.Errorf("the topology has %d bytes, expected at most %d", len(data), MaxDocumentSize)
 	}
-	s := &Signed{Topology: &Topology{}, Document: data, rootKey: rootKey}
+	s := &Signed{Document: data, rootKey: rootKey}
 	if err := json.Unmarshal(data, &s.envelope); err != nil {
 		return nil, fmt.Errorf("the topology is not valid JSON: %w", err)
 	}
-	operators, err := s.verifyEnvelope()
+	operators, err := s.loadBody()
 	if err != nil {
 		return nil, err
-	}
-	if err := json.Unmarshal(s.envelope.Topology, s.Topology); err != nil {
-		return nil, fmt.Errorf("invalid topology: %w", err)
-	}
-	if err := s.Validate(); err != nil {
-		return nil, fmt.Errorf("invalid topology: %w", err)
 	}
 	if !s.Operators.IsEqual(operators) {
 		return nil, errors.New("invalid topology: it names other operators than those who signed it")
@@ -194,8 +189,44 @@ func ParseWithoutOrders(data []byte, rootKey roster.Key) (*Signed, error) {
 
 func (s *Signed) setID() { s.ID = ID{Version: s.Version, Digest: hex.EncodeToString(s.digest[:8])} }
 
+// decodedBody is immutable.
+type decodedBody struct {
+	encoding []byte
+	digest   [32]byte
+	topology *Topology
+}
+
+// lastBody spares all but the first decoding of a body. A node gets each version from the operator, its file, its peers and its log, and each order repeats it.
+var lastBody atomic.Pointer[decodedBody]
+
+// loadBody decodes the body only after it has verified its signatures, and returns their operators.
+func (s *Signed) loadBody() (operators OperatorSet, err error) {
+	body := lastBody.Load()
+	if body == nil || !bytes.Equal(body.encoding, s.envelope.Topology) {
+		body = &decodedBody{encoding: s.envelope.Topology}
+		if body.digest, err = digestBody(body.encoding); err != nil {
+			return operators, err
+		}
+	}
+	if operators, err = s.verifyEnvelope(body.digest); err != nil {
+		return operators, err
+	}
+	if body.topology == nil {
+		body.topology = &Topology{}
+		if err = json.Unmarshal(body.encoding, body.topology); err == nil {
+			err = body.topology.Validate()
+		}
+		if err != nil {
+			return operators, fmt.Errorf("invalid topology: %w", err)
+		}
+		lastBody.Store(body)
+	}
+	s.Topology, s.envelope.Topology = body.topology.Clone(), body.encoding
+	return operators, nil
+}
+
 // verifyEnvelope sets the digests, and returns the operators who signed the body.
-func (s *Signed) verifyEnvelope() (operators OperatorSet, err error) {
+func (s *Signed) verifyEnvelope(bodyDigest [32]byte) (operators OperatorSet, err error) {
 	outer := &s.envelope
 	expectedFormat := singleOperatorFormat
 	if len(outer.Chain) > 0 {
@@ -204,10 +235,7 @@ func (s *Signed) verifyEnvelope() (operators OperatorSet, err error) {
 	if outer.Format != expectedFormat {
 		return operators, fmt.Errorf("the topology has format %d, expected %d", outer.Format, expectedFormat)
 	}
-	if s.digest, err = digestBody(outer.Topology); err != nil {
-		return operators, err
-	}
-	if outer.Format == singleOperatorFormat {
+	if s.digest = bodyDigest; outer.Format == singleOperatorFormat {
 		s.chainDigests = outer.Chain.listDigests(s.rootKey)
 		if !s.rootKey.Verify(s.digest, outer.Signature) {
 			err = errors.New("the topology is not signed by this cluster's operator key, or was edited after signing")
