@@ -17,11 +17,21 @@ kill_nodes() { for node in "$@"; do kill -KILL "$(cat "$cluster/nodes/$node/node
 
 start_nodes() { printf '%s\n' "$@" | xargs -P 16 -n 1 "$DILMUN" cluster start-node --dir "$cluster"; }
 
-start_cluster --nodes "$node_count" --spare-shards 1
+# check_keys signs with, finds and disables the labelled key of each group.
+check_keys() {
+  seq 0 $((node_count / 7 - 1)) | xargs -P 8 -I GROUP bash -ec '
+    key_id=$("$0" key find --scheme ed25519 --label group-GROUP --json | jq -er .key_id)
+    "$0" sign "$key_id" --message-hex 00
+    "$0" key disable "$key_id"' "$DILMUN"
+}
+
+# The spare shards of 1,024 keys suffice for both curves.
+time_command "start of $node_count nodes" start_cluster --nodes "$node_count" --spare-shards $((key_count * 7 / node_count / 2048 + (key_count > 0 ? 2 : 1)))
 time_command status "$DILMUN" status
 time_command "credential add" "$DILMUN" credential add backend --role sign --out "$work_directory/backend"
 ((key_count > 0)) || exit 0
 create_keys --keys "$key_count" --mix "$schnorr_mix"
+seq 0 $((node_count / 7 - 1)) | xargs -P 8 -I GROUP "$DILMUN" key create --scheme ed25519 --group GROUP --label group-GROUP >/dev/null
 
 mapfile -t lost_nodes < <(seq 0 $((node_count - 1)) | awk '$1 % 7 < 3')
 run_load --rate "$rate" --duration "$load_duration" --warmup 5s &
@@ -38,6 +48,8 @@ kill_nodes $(seq 0 $((node_count - 1)))
 rm "/dev/shm/dilmun-$(id -u)/$(jq -r .cluster_id "$cluster/manifest.json")"-*.witness
 start_nodes $(seq 0 $((node_count - 1)) | awk '$1 % 7 > 0 || $1 >= 14 * 7') >/dev/null
 time_command "recovery after a power cut" "$DILMUN" fleet recover
+time_command "a lookup, a signature and a change in each group" check_keys
 echo "signing after it: $(run_load --rate "$rate" --duration 5s --warmup 1s)"
 time_command "return of the dead nodes" start_cluster
 time_command "their catch-up" "$DILMUN" fleet wait --all
+echo "listing of all keys: $("$DILMUN" bench --json --key-file "$keys" --rate 0 --duration 1s --check-keys | jq -c .key_check)"

@@ -89,18 +89,22 @@ func sendSchemes(ctx context.Context, schemes chan<- keyid.Scheme, counts map[ke
 }
 
 func (c *Creator) createBatches(ctx context.Context, keys KeySet, scheme keyid.Scheme, count int) (keyErr error) {
-	if count == 0 {
-		return nil
-	}
-	_, err := c.Service.CreateKeys(ctx, scheme, count, client.CreateOptions{DiscardKeys: true, OnProgress: func(_ int, batch []client.Key) {
+	remainingCount := count
+	options := client.CreateOptions{DiscardKeys: true, OnProgress: func(_ int, batch []client.Key) {
 		created := make([]Key, len(batch))
 		for i := 0; i < len(batch) && keyErr == nil; i++ {
 			created[i], keyErr = NewKey(batch[i].ID, batch[i].PublicKey)
 		}
-		if keyErr == nil {
+		if remainingCount -= len(batch); keyErr == nil {
 			keyErr = c.addKeys(keys, created...)
 		}
-	}})
+	}}
+	_, err := callWithRetries(ctx, func() ([]client.Key, error) {
+		if remainingCount == 0 {
+			return nil, nil
+		}
+		return c.Service.CreateKeys(ctx, scheme, remainingCount, options)
+	})
 	if err = cmp.Or(err, keyErr); err != nil {
 		return fmt.Errorf("create %d %s keys: %w", count, scheme, err)
 	}
