@@ -79,8 +79,12 @@ func (m *Member) answerRestartQuery(from seat.Index, query *startup.Query) {
 	m.sendMessage(from, &Message{RestartAnswer: answer})
 }
 
+// findLaterStates ignores the peers on another branch, whose disks show no progress of this log.
 func (m *Member) findLaterStates() (withLaterLog, withLaterShard seat.Set) {
 	answers := m.restartCheck.GetAnswers()
+	for i := range m.peers.seats.Filter(m.claimsOtherBranch).All() {
+		answers[i] = nil
+	}
 	answers[m.config.Seat] = m.buildRestartAnswer()
 	return startup.FindLaterStates(m.state, answers)
 }

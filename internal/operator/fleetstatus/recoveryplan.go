@@ -186,7 +186,7 @@ func (g *GroupStatus) selectState(named, withLog seat.Set, options RecoveryOptio
 		return fmt.Errorf("the surviving log of group %d, at index %d, precedes the last checkpoint, and only the member keys since roster version %d verify it; see --allow-earlier-checkpoint in the runbook",
 			g.Group, latest.State.Index, order.EarlierCheckpoint.Version)
 	case withShares.GetSize() < seat.Threshold && !options.AllowsNoShares:
-		return fmt.Errorf("nodes %v have no shard files; mount their volumes, or see --allow-no-shares in the runbook", topology.ListNodes(g.Group, named&^withShares))
+		return fmt.Errorf("%w: nodes %v have no shard files; mount their volumes, or see --allow-no-shares in the runbook", ErrTooFewShares, topology.ListNodes(g.Group, named&^withShares))
 	}
 	order.State, order.AllowsUnsigned, order.AllowsNoShares = latest.State, latest.IsUnsigned, withShares.GetSize() < seat.Threshold
 	return nil

@@ -157,6 +157,7 @@ func (f *forkRun) stopOtherBranch(numbers []string) {
 	}
 	f.ScheduleTask(forkRoundDuration, func() {
 		_, refusal := f.PlanRecovery(fleetstatus.RecoveryOptions{})
+		f.Logf("fleet recover without the other branch: %v", refusal)
 		for _, node := range stopped {
 			if f.Nodes[node.Seat] != node {
 				continue

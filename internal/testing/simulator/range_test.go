@@ -27,6 +27,7 @@ var (
 	processCount = flag.Int("processes", runtime.NumCPU(), "the number of processes that TestSeedRange runs at once")
 	isReplayed   = flag.Bool("replay", false, "run each seed of TestSeedRange twice, and require the same packets")
 	hasThief     = flag.Bool("thief", false, "run only the seeds of the range that have a thief")
+	isForked     = flag.Bool("fork", false, "run only RunForkSeed, for every seed of the range")
 	maxFailures  = flag.Int("max-failures", 100, "the number of failed seeds after which TestSeedRange starts no more")
 	stopPattern  = flag.String("stop-at", "", "a regular expression; TestSeedRange ends all seeds at the first violation that matches it")
 )
@@ -80,6 +81,8 @@ func TestSeedRange(t *testing.T) {
 		runSeed := RunSeed
 		if *hasThief {
 			runSeed = RunThiefSeed
+		} else if *isForked {
+			runSeed = RunForkSeed
 		}
 		g := runSeed(t, first)
 		if *isReplayed {
@@ -109,7 +112,7 @@ func TestSeedRange(t *testing.T) {
 	require.NoError(t, children.Wait())
 	totals.printSummary()
 	require.Empty(t, totals.failedSeeds, "replay one with %s=1 and -seeds N", logVariable)
-	if totals.passedCount >= minCoverageSeedCount && !*hasThief {
+	if totals.passedCount >= minCoverageSeedCount && !*hasThief && !*isForked {
 		for _, name := range rareMarks {
 			assert.Positive(t, totals.seedCounts[name], "no seed reached %q", name)
 		}
@@ -128,7 +131,7 @@ func (s *seedTotals) runChild(ctx context.Context, seed uint64) error {
 		return err
 	}
 	child := exec.CommandContext(ctx, executable, "-test.run=^TestSeedRange$", "-test.timeout="+seedTimeout.String(),
-		fmt.Sprint("-seeds=", seed), fmt.Sprint("-replay=", *isReplayed), fmt.Sprint("-thief=", *hasThief))
+		fmt.Sprint("-seeds=", seed), fmt.Sprint("-replay=", *isReplayed), fmt.Sprint("-thief=", *hasThief), fmt.Sprint("-fork=", *isForked))
 	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=800", logVariable+"=")
 	output, err := child.CombinedOutput()
 	if ctx.Err() != nil {

@@ -63,7 +63,8 @@ func describeRemedyKind(node int, remedy *recovery.Remedy) string {
 	case recovery.RemedyAbandonedBranch:
 		return "follow the remedies of those nodes, because the last recovery order has abandoned this one"
 	case recovery.RemedyMinorityBranch:
-		return fmt.Sprintf("to keep this node's branch, stop nodes %v, keep their disks, and read the status again; see \"A forked log\" in the runbook", nodes)
+		return fmt.Sprintf("to keep this node's branch, stop nodes %v, keep their disks, and read the status again; "+
+			"if the recovery then needs their shares, they return without their logs, as under \"A forked log\" in the runbook", nodes)
 	case recovery.RemedyConflictingLog:
 		return "start every member of the group, and replace the one that signed both logs"
 	case recovery.RemedyExpiredPeers:
