@@ -175,6 +175,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Members of group {{ $labels.group }} hold conflicting certified logs."
+      - alert: DilmunTopologiesDiffer
+        expr: count by (job) (count by (job, id) (dilmun_topology_info)) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes hold {{ $value }} different topologies, so some miss the latest orders."
       - alert: DilmunLogHalted
         expr: max by (job, group) (dilmun_alert{name="log_halted"} == 1)
         for: 1m

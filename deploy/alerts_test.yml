@@ -243,6 +243,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="DilmunNameLimitNear"}', value: 1}
 
+  - name: two groups keep rival topologies of one version
+    interval: 1m
+    input_series:
+      - {series: 'dilmun_serving{job="dilmun", instance="n0", group="0", node="0"}', values: 1x30}
+      - {series: 'dilmun_topology_info{job="dilmun", instance="n0", group="0", node="0", id="7-aa"}', values: 1x30}
+      - {series: 'dilmun_topology_info{job="dilmun", instance="n7", group="1", node="7", id="7-aa"}', values: 1x9 stale}
+      - {series: 'dilmun_topology_info{job="dilmun", instance="n7", group="1", node="7", id="7-bb"}', values: _x10 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 21m
+        exp_samples:
+          - {labels: '{alertname="DilmunTopologiesDiffer"}', value: 1}
+
   - name: members report attacks
     interval: 1m
     input_series:

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -44,6 +45,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	w.writeStatus(&status, n.seat)
 	w.writeTransport(n.transport)
 	w.writeGauge("refresh_interval_seconds", "Limit on the age of a share.", float64(settings.RefreshIntervalMS)/1000)
+	id := n.topology.Load().ApprovedID
+	w.addLabel("id", fmt.Sprint(id.Version, "-", id.Digest)).writeGauge("topology_info", "1, with the approved topology as a label.", 1)
 	w.writeGauge("serving", "1 if this node takes part in signing.", convertBool(n.ring.IsServing()))
 	w.writeGauge("certificate_expiry_timestamp_seconds", "Unix time at which the TLS certificate expires.", float64(n.identity.GetExpiry().Unix()))
 	w.writeCounter("storage_errors_total", "Failed writes and failed attempts to open the stores.", n.driver.storageErrorCount.Load())
