@@ -36,17 +36,21 @@ type Delivery struct {
 	Timeout time.Duration
 }
 
+// UseOrders makes the client use the addresses in the orders of signed, unless it has a later topology. It serves the operator commands.
+func (c *Client) UseOrders(signed *topology.Signed) {
+	c.adoptionMutex.Lock()
+	defer c.adoptionMutex.Unlock()
+	if current := c.topology.Load(); current.ID == signed.ID || signed.Succeeds(current) && len(signed.Groups) >= len(current.Groups) {
+		c.topology.Store(signed)
+		c.roots.ReplaceCertificates(signed.CACertificates)
+	}
+}
+
 // Deliver sends each member the document with the orders of its group, and returns the last receipts by node. A group
 // ends once it is complete, when fewer than 4 members answer, or at the timeout. So no group waits for another.
 func (c *Client) Deliver(ctx context.Context, delivery Delivery) ([]TopologyReceipt, error) {
 	signed := delivery.Topology
-	// The orders may have new addresses. A client with a later topology keeps that.
-	if current := c.topology.Load(); current.ID == signed.ID || signed.Succeeds(current) && len(signed.Groups) >= len(current.Groups) {
-		c.adoptionMutex.Lock()
-		c.topology.Store(signed)
-		c.roots.ReplaceCertificates(signed.CACertificates)
-		c.adoptionMutex.Unlock()
-	}
+	c.UseOrders(signed)
 	withoutOrders, err := signed.FilterOrders(func(*topology.SignedOrder) bool { return false })
 	if err != nil {
 		return nil, err

@@ -8,13 +8,8 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"sync"
 
-	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
@@ -90,28 +85,4 @@ func presentsKeyOf(ctx context.Context, session *operatorSession, request provis
 	}
 	certificate, err := fetchCertificate(ctx, session, roots, request.Node)
 	return err == nil && bytes.Equal(certificate.RawSubjectPublicKeyInfo, parsed.RawSubjectPublicKeyInfo)
-}
-
-// fetchUnauthenticatedTopology returns own, merged with the documents of the root's members. It does not verify their certificates, which may have expired.
-func fetchUnauthenticatedTopology(ctx context.Context, own *topology.Signed) *topology.Signed {
-	ctx, cancel := context.WithTimeout(ctx, replaceAnswerTimeout)
-	defer cancel()
-	router := routing.NewRouter(routing.Config{Roots: pki.AnyAuthority, GetTopology: func() *topology.Signed { return own }})
-	defer router.Close()
-	var documents [seat.Count][]byte
-	var requests sync.WaitGroup
-	for index := range seat.Full.All() {
-		requests.Go(func() {
-			response, _ := router.GetNode(topology.GetNodeNumber(own.Root.Group, index)).Cluster.GetTopology(ctx, &dilmunv1.GetTopologyRequest{})
-			documents[index] = response.GetDocument() // After an error it is empty.
-		})
-	}
-	requests.Wait()
-	merged := own
-	for _, document := range documents {
-		if signed, err := topology.ParseReceived(document, own.GetRootKey()); err == nil && signed.CheckHandoverBinding(own.Authority) == nil {
-			merged, _ = merged.Merge(signed) // A conflicting document may be replayed.
-		}
-	}
-	return merged
 }

@@ -1,14 +1,19 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/node"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
 func TestExpiredCertificateFailsReadinessAndNamesTheRenewal(t *testing.T) {
@@ -35,4 +40,26 @@ func TestExpiredCertificateFailsReadinessAndNamesTheRenewal(t *testing.T) {
 	f.installHost(0)
 	waitForReadiness(http.StatusOK)
 	f.waitForState(0, client.NodeCurrent)
+}
+
+func TestStoppedFleetStartsAndRenewsItsExpiredCertificates(t *testing.T) {
+	f := planFleet(t)
+	f.enrollGroup()
+	// No command issues a certificate that expires at once, or installs one.
+	operator, err := provision.OpenOperator(f.getPath("operator"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(operator.RenewCertificates(time.Nanosecond), operator.Close()))
+	installations := f.killGroup(0)
+	for number, installation := range installations {
+		config, err := node.LoadConfig(installation.ConfigPath)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(config.TLS.CertificateFile, []byte(operator.Manifest.Nodes[number].Certificate), 0o600))
+	}
+	f.requireFailure("Start those nodes", "fleet renew")
+	f.startNodes(installations[:4])
+	f.retryCommand("fleet renew")
+	for machine := range installations {
+		f.installHost(machine)
+	}
+	f.runCommand("fleet wait --all")
 }

@@ -65,9 +65,6 @@ func (a *application) openOperatorDirectory(ctx context.Context) (*operatorSessi
 func (s *operatorSession) followNodes(ctx context.Context) error {
 	ownVersion := s.Topology.Version
 	survey, err := ordering.FetchSurvey(ctx, s.sdk, s.Topology)
-	if err == nil && !survey.HasAnswer() {
-		survey.Topology = fetchUnauthenticatedTopology(ctx, s.Topology)
-	}
 	if err != nil {
 		return err
 	}

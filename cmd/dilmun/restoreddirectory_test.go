@@ -3,11 +3,14 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
@@ -72,4 +75,30 @@ func TestRestoredDirectoryWithAFailedOrderReachesNodesOfANewCA(t *testing.T) {
 	_, resolved := restored.loadTopology()
 	require.Equal(t, confirmed.CACertificates, resolved.CACertificates)
 	require.Equal(t, confirmed.Settings, resolved.Settings)
+}
+
+// The root is down while nodes 8 and 9 move to new machines, so only the orders of group 1 have their addresses.
+func TestRestoredDirectoryRecoversAGroupAtTheAddressesOfItsOrders(t *testing.T) {
+	f := startHomeGroups(t)
+	restored := f.copyOperatorDirectory("restored")
+	f.killGroup(0)
+	f.killNodes(8, 9)
+	f.initHost(8, "--replace 8 --out replacements")
+	f.initHost(9, "--replace 9 --out replacements")
+	f.runOrder("node replace --requests replacements --host %s,%s", f.getHost(8), f.getHost(9))
+	for _, number := range []int{8, 9} {
+		f.installHost(number)
+		f.waitForState(number, client.NodeCurrent)
+	}
+	installations := f.killGroup(1)
+	manifest, _ := f.loadTopology()
+	for _, installation := range installations {
+		require.NoError(t, os.Remove(filepath.Join(startup.GetDefaultWitnessDirectory(), startup.GetWitnessName(manifest.ClusterID, installation.Node))))
+	}
+	f.startNodes(installations[:5])
+	for _, installation := range installations[:5] {
+		f.waitForState(installation.Node, client.NodeUnproven)
+	}
+	restored.runOrder("fleet recover")
+	f.waitForState(8, client.NodeCurrent)
 }

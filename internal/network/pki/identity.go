@@ -59,7 +59,7 @@ func (f Files) loadKeyPair() (tls.Certificate, error) {
 	return LoadKeyPair(encodeCertificates(certificates), f.KeyFile)
 }
 
-// LoadIdentity reads files and checks that they are valid for node.
+// LoadIdentity reads files and checks that they are valid for node, or were until their expiry.
 func LoadIdentity(files Files, node int) (*Identity, error) {
 	roots, err := LoadRoots(files.CAFile)
 	if err != nil {
@@ -80,10 +80,14 @@ func (i *Identity) ReloadCertificate() (bool, error) {
 	if err != nil {
 		return false, fmt.Errorf("cannot load %s with %s: %w", i.files.CertificateFile, i.files.KeyFile, err)
 	}
+	verificationTime := time.Now()
 	if previous := i.keyPair.Load(); previous != nil && previous.Leaf.Equal(keyPair.Leaf) {
 		return false, nil
+	} else if previous == nil && verificationTime.After(keyPair.Leaf.NotAfter) {
+		// A renewal needs the node's answer, so it starts with an expired certificate.
+		verificationTime = keyPair.Leaf.NotAfter
 	}
-	if err := i.roots.VerifyNode(keyPair.Leaf, i.node); err != nil {
+	if err := i.roots.verifyNodeAt(keyPair.Leaf, i.node, verificationTime); err != nil {
 		return false, fmt.Errorf("%s is not valid for node %d; have the operator issue a new certificate: %w", i.files.CertificateFile, i.node, err)
 	}
 	i.keyPair.Store(&keyPair)
@@ -92,7 +96,11 @@ func (i *Identity) ReloadCertificate() (bool, error) {
 
 // VerifyNode returns an error unless a trusted CA has issued certificate for node, and it is valid now.
 func (r *Roots) VerifyNode(certificate *x509.Certificate, node int) error {
-	_, err := certificate.Verify(x509.VerifyOptions{Roots: r.pool.Load(), DNSName: GetNodeName(node)})
+	return r.verifyNodeAt(certificate, node, time.Now())
+}
+
+func (r *Roots) verifyNodeAt(certificate *x509.Certificate, node int, verificationTime time.Time) error {
+	_, err := certificate.Verify(x509.VerifyOptions{Roots: r.pool.Load(), DNSName: GetNodeName(node), CurrentTime: verificationTime})
 	return err
 }
 

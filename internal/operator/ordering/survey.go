@@ -8,13 +8,18 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
 
 const (
@@ -22,6 +27,9 @@ const (
 	maxFetchCount = 16
 	// maxUnloggedOrderCount is below the step of a serial that approvers accept.
 	maxUnloggedOrderCount = 256
+	// maxSurveyRoundCount allows for a new machine that alone knows of a further replacement.
+	maxSurveyRoundCount    = 3
+	unverifiedFetchTimeout = 2 * time.Second
 )
 
 // Survey is what the answering nodes hold. It believes a statement about a log only from 4 proven members of its group.
@@ -42,19 +50,65 @@ type Survey struct {
 	RootTopology *topology.Signed
 	// Receipts is indexed by node.
 	Receipts []client.TopologyReceipt
+
+	// unverifiedNodes lists the members of silent groups that have sent a document to mergeUnverifiedDocuments.
+	unverifiedNodes []int
 }
 
-// FetchSurvey asks every node. It succeeds even if none answers.
+// FetchSurvey asks every node, and makes sdk use the result's addresses. It succeeds even if none answers.
 func FetchSurvey(ctx context.Context, sdk *client.Client, own *topology.Signed) (*Survey, error) {
-	survey, err := completeSurvey(ctx, sdk, own, sdk.FetchTopologyReceipts(ctx))
-	if err == nil && survey.Topology.ApprovedID != own.ApprovedID {
-		// The new body may have other groups and addresses.
-		first := survey
-		if survey, err = completeSurvey(ctx, sdk, survey.Topology, sdk.FetchTopologyReceipts(ctx)); err == nil {
-			survey.IsOwnDiscarded, survey.RefusedOrders = survey.IsOwnDiscarded || first.IsOwnDiscarded, append(survey.RefusedOrders, first.RefusedOrders...)
+	previous := &Survey{Topology: own}
+	for roundCount := 1; ; roundCount++ {
+		survey, err := completeSurvey(ctx, sdk, previous.Topology, sdk.FetchTopologyReceipts(ctx))
+		if err != nil {
+			return nil, err
+		}
+		survey.mergeUnverifiedDocuments(ctx)
+		survey.IsOwnDiscarded, survey.RefusedOrders = survey.IsOwnDiscarded || previous.IsOwnDiscarded, append(survey.RefusedOrders, previous.RefusedOrders...)
+		sdk.UseOrders(survey.Topology)
+		// A new body or order may name nodes that have not been asked.
+		if survey.Topology.IsEqual(previous.Topology) || roundCount == maxSurveyRoundCount {
+			return survey, nil
+		}
+		previous = survey
+	}
+}
+
+// mergeUnverifiedDocuments asks the members of the silent groups without verifying their certificates, which may have expired.
+func (s *Survey) mergeUnverifiedDocuments(ctx context.Context) {
+	own := s.Topology
+	ctx, cancel := context.WithTimeout(ctx, unverifiedFetchTimeout)
+	defer cancel()
+	router := routing.NewRouter(routing.Config{Roots: pki.AnyAuthority, GetTopology: func() *topology.Signed { return own }})
+	defer router.Close()
+	documents := make([][]byte, own.GetNodeCount())
+	var requests sync.WaitGroup
+	for _, group := range s.ListSilentGroups() {
+		for _, node := range router.ListMembers(uint16(group), 0) {
+			requests.Go(func() {
+				response, _ := node.Cluster.GetTopology(ctx, &dilmunv1.GetTopologyRequest{})
+				documents[node.Number] = response.GetDocument() // After an error it is empty.
+			})
 		}
 	}
-	return survey, err
+	requests.Wait()
+	for node, document := range documents {
+		if signed, err := topology.ParseReceived(document, own.GetRootKey()); err == nil && signed.CheckHandoverBinding(own.Authority) == nil {
+			s.Topology, _ = s.Topology.Merge(signed) // A conflicting document may be replayed.
+			s.unverifiedNodes = append(s.unverifiedNodes, node)
+		}
+	}
+}
+
+// KnowsMachine reports whether the survey would show a replacement of node: 4 members of its group have sent their topology.
+// The node's own answer suffices too, because the survivors of a group without a quorum need valid certificates to take any order.
+func (s *Survey) KnowsMachine(node int) bool {
+	group, index := topology.LocateNode(node)
+	answered := seat.Full.Filter(func(i seat.Index) bool {
+		member := topology.GetNodeNumber(group, i)
+		return member < len(s.Receipts) && s.Receipts[member].Err == nil || slices.Contains(s.unverifiedNodes, member)
+	})
+	return answered.Has(index) || answered.GetSize() >= seat.Threshold
 }
 
 // completeSurvey downloads each document that a receipt names, unless own has all of it.
@@ -260,11 +314,6 @@ func (s *Survey) FindGroupKey(group uint16) (key roster.Key, isFound bool) {
 // HasLostGroupKey reports whether so many members of group lack their share of its group key that the others cannot certify a version.
 func (s *Survey) HasLostGroupKey(group int) bool {
 	return s.isConfirmed(group, func(receipt *topology.Receipt) bool { return receipt.LacksGroupKeyShare })
-}
-
-// HasAnswer reports whether any node has given a receipt.
-func (s *Survey) HasAnswer() bool {
-	return client.CountReceipts(s.Receipts, func(*topology.Receipt) bool { return true }) > 0
 }
 
 // ListSilentGroups returns the groups of which fewer than 4 members answer.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
@@ -63,28 +64,33 @@ func (o *Operator) issueCertificate(node int, validity time.Duration) error {
 	return nil
 }
 
-func (o *Operator) issueAllCertificates(validity time.Duration) error {
-	for node := range o.GetEnrolledCount() {
-		if err := o.issueCertificate(node, validity); err != nil {
-			return err
-		}
-	}
-	return nil
+// isMachineKnown is false if another copy of the directory may have replaced the machine that the manifest has for node.
+func (o *Operator) isMachineKnown(node int) bool {
+	return o.Survey == nil || o.Survey.KnowsMachine(node)
 }
 
-// RenewCertificates issues a new certificate for the TLS key of every enrolled node.
+// RenewCertificates issues a new certificate for the TLS key of every enrolled node. If some groups are silent, it saves the other certificates and fails.
 func (o *Operator) RenewCertificates(validity time.Duration) error {
 	if o.Topology == nil {
 		return ErrNotEnrolled
 	}
-	if err := o.issueAllCertificates(validity); err != nil {
+	var omittedNodes []int
+	for node := range o.GetEnrolledCount() {
+		if !o.isMachineKnown(node) {
+			omittedNodes = append(omittedNodes, node)
+		} else if err := o.issueCertificate(node, validity); err != nil {
+			return err
+		}
+	}
+	if err := o.saveFiles(); err != nil || len(omittedNodes) == 0 {
 		return err
 	}
-	return o.saveFiles()
+	return fmt.Errorf("%s has a new certificate for every node except %v, which may have been replaced: neither they nor %d members of their groups answer\n"+
+		"Start those nodes, which run with an expired certificate, and repeat the command", manifestName, omittedNodes, seat.Threshold)
 }
 
 // ReplaceAuthority makes a CA, orders that it is trusted beside the present ones,
-// and has it certify every node whose request is known. Each call makes a new one, because the key of the last may have leaked too.
+// and has it certify every node whose machine is known. Each call makes a new one, because the key of the last may have leaked too.
 func (o *Operator) ReplaceAuthority() error {
 	return o.updateTopology(func(t *topology.Topology) error {
 		caPEM, keyPEM, err := pki.CreateAuthority(o.Manifest.ClusterID)
@@ -99,7 +105,7 @@ func (o *Operator) ReplaceAuthority() error {
 		t.CACertificates = o.Manifest.CACertificate
 		for node := range o.GetEnrolledCount() {
 			// A restored directory may lack the request of a dead node, whose replacement needs this CA.
-			if o.Manifest.Nodes[node].Request == (Request{}) {
+			if o.Manifest.Nodes[node].Request == (Request{}) || !o.isMachineKnown(node) {
 				continue
 			}
 			if err := o.issueCertificate(node, pki.DefaultValidity); err != nil {

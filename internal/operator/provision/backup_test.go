@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 )
 
 func openBackup(t *testing.T, operator *Operator) *Operator {
@@ -206,4 +207,51 @@ func TestBackupOrdersNoReplacementByTheFirstMemberKeyAfterACheckpoint(t *testing
 	require.Zero(t, backup.Topology.GetMember(8).Replacement.Serial, "the error is %v", err)
 	require.ErrorContains(t, err, "start that machine")
 	replaceWithNewMachine(t, backup, 8, roster.Roster{})
+}
+
+func TestOfflineBackupCertifiesNoReplacedMachine(t *testing.T) {
+	operator, _ := createEnrolledCluster(t)
+	backup := openBackup(t, operator)
+	replaceWithNewMachine(t, operator, 3, roster.Roster{})
+	confirmReplacements(t, operator)
+	silent, err := ordering.NewSurvey(backup.Topology, nil, nil)
+	require.NoError(t, err)
+	require.NoError(t, backup.FollowSurvey(silent))
+	certificate := backup.Manifest.Nodes[3].Certificate
+	require.ErrorContains(t, backup.RenewCertificates(time.Hour), "except [0 1 2 3 4 5 6]")
+	backup.NextRootGroup = new(uint16(0))
+	require.NoError(t, backup.ReplaceAuthority())
+	require.Equal(t, certificate, loadSavedManifest(t, backup).Nodes[3].Certificate)
+}
+
+// Another directory replaces node 2, whose former machine shares a host with the other nodes.
+func TestUnknownReplacementKeepsNoOtherNodeFromItsCertificate(t *testing.T) {
+	for name, earlierOrderCount := range map[string]int{"first order": 0, "order that may be a reversal": 1} {
+		t.Run(name, func(t *testing.T) {
+			operator, host := createEnrolledCluster(t)
+			require.NoError(t, operator.RenewCertificates(time.Hour))
+			other := openBackup(t, operator)
+			_, err := host.StageReplacement(operator.Manifest, 2, InitOptions{})
+			require.NoError(t, err)
+			for range earlierOrderCount {
+				replaceWithNewMachine(t, other, 2, roster.Roster{})
+				confirmReplacements(t, other)
+			}
+			require.NoError(t, other.DeclareLost(2))
+			orderReplacement(t, other, Host{Directory: t.TempDir()}, false)
+			require.True(t, other.Topology.GetMember(2).Replacement.SkipsShareCheck)
+			followOperator(t, operator, other)
+			confirmReplacements(t, operator)
+			require.NoError(t, os.Remove(loadNodeConfig(t, host, 1).TLS.CertificateFile))
+
+			installations, err := host.InstallManifest(loadSavedManifest(t, operator))
+			if earlierOrderCount == 0 {
+				require.NoError(t, err)
+				require.Contains(t, installations, Installation{Node: 2, IsFormer: true})
+			} else {
+				require.ErrorContains(t, err, "are installed, but manifest.json lacks the request of node 2")
+			}
+			require.Equal(t, operator.Manifest.Nodes[1].Certificate, readFileText(t, loadNodeConfig(t, host, 1).TLS.CertificateFile))
+		})
+	}
 }

@@ -33,7 +33,7 @@ type Installation struct {
 // InstallManifest writes the manifest's certificates and topology for all nodes,
 // and moves their listeners to the ports in the topology. It verifies the
 // manifest against the operator key that InitNode recorded. It activates confirmed
-// replacements, and writes nothing else unless every node of the topology is enrolled with the keys on this host.
+// replacements, and writes nothing else if it certifies other keys than a node has. A node of which it knows nothing does not keep the others from their certificates.
 func (h Host) InstallManifest(manifest *Manifest) ([]Installation, error) {
 	numbers, err := h.listNodes()
 	if err != nil {
@@ -54,27 +54,34 @@ func (h Host) InstallManifest(manifest *Manifest) ([]Installation, error) {
 	if err := h.verifyTrustFiles(manifest, signed); err != nil {
 		return nil, err
 	}
-	var pending []Installation
-	var unenrolledErr error
-	// A node of a planned group must not keep the running ones from their certificates.
-	if index := slices.IndexFunc(numbers, func(number int) bool { return number >= signed.GetNodeCount() }); index > 0 {
-		unenrolledErr, numbers = fmt.Errorf("nodes %v are installed, but %w", numbers[:index], newUnenrolledError(numbers[index])), numbers[:index]
-	}
+	var skipped []Installation
+	var unknownErr error
 	for _, number := range slices.Clone(numbers) {
-		if isPending, err := h.activateReplacement(manifest, number); err != nil {
+		isPending, err := h.activateReplacement(manifest, number)
+		switch {
+		case err != nil:
 			return nil, err
-		} else if isPending || h.isBeingReplaced(manifest, number) {
-			pending = append(pending, Installation{Node: number, IsPending: true})
-		} else if request, err := h.loadRequest(manifest, number, ""); err == nil && manifest.isFormerMachine(request) || h.isSuccessorSuperseded(manifest, signed, number) {
-			pending = append(pending, Installation{Node: number, IsFormer: true})
-		} else {
+		case number >= min(signed.GetNodeCount(), len(manifest.Nodes)):
+			unknownErr = errors.Join(unknownErr, newUnenrolledError(number))
+		case isPending || h.isBeingReplaced(manifest, number):
+			skipped = append(skipped, Installation{Node: number, IsPending: true})
+		case h.isSeatElsewhere(manifest, signed.GetMember(number).Replacement, number):
+			skipped = append(skipped, Installation{Node: number, IsFormer: true})
+		case manifest.Nodes[number].Request == Request{} && hasFile(h.getNodePath(number, requestName)):
+			unknownErr = errors.Join(unknownErr, manifest.newMissingCertificateError(number))
+		default:
 			continue
 		}
 		numbers = slices.DeleteFunc(numbers, func(other int) bool { return other == number })
 	}
+	if unknownErr != nil && len(numbers) == 0 {
+		return nil, unknownErr
+	} else if unknownErr != nil {
+		unknownErr = fmt.Errorf("nodes %v are installed, but %w", numbers, unknownErr)
+	}
 	configs, certificates := make([]node.Config, len(numbers)), make([][]byte, len(numbers))
 	for index, number := range numbers {
-		if configs[index], err = h.verifyEnrollment(manifest, signed, number); err != nil {
+		if configs[index], err = h.verifyEnrollment(manifest, number); err != nil {
 			return nil, err
 		}
 		if certificates[index], err = selectCertificate(manifest, configs[index]); err != nil {
@@ -97,32 +104,28 @@ func (h Host) InstallManifest(manifest *Manifest) ([]Installation, error) {
 			return nil, err
 		}
 	}
-	installations := append(make([]Installation, len(numbers)), pending...)
+	installations := append(make([]Installation, len(numbers)), skipped...)
 	err = RunInParallel(len(numbers), func(index int) error {
 		config := configs[index]
 		installations[index] = Installation{Node: config.Node, ConfigPath: h.GetConfigPath(config.Node), NeedsRestart: hasMoved[index], Warning: warnings[index]}
 		return writeFile(config.TLS.CertificateFile, certificates[index], publicMode)
 	})
-	return installations, cmp.Or(err, unenrolledErr)
+	return installations, cmp.Or(err, unknownErr)
 }
 
-// isSuccessorSuperseded reports whether a concurrent order or a withdrawal has given the seat of this host's staged node to a machine on another host.
-func (h Host) isSuccessorSuperseded(manifest *Manifest, signed *topology.Signed, number int) bool {
-	staged, err := h.loadRequest(manifest, number, stagingName)
-	if err != nil || number >= signed.GetNodeCount() {
-		return false
-	}
-	order := signed.GetMember(number).Replacement
-	if order.Serial < max(1, staged.ReplacementSerial) || order.MemberKey == staged.MemberKey && !order.IsWithdrawn {
-		return false
-	}
+// isSeatElsewhere reports whether order, the last one for a seat, shows that no machine of this host has the seat or awaits it.
+func (h Host) isSeatElsewhere(manifest *Manifest, order topology.Replacement, number int) bool {
 	present, err := h.loadRequest(manifest, number, "")
-	if err != nil {
-		return errors.Is(err, fs.ErrNotExist)
+	if errors.Is(err, fs.ErrNotExist) {
+		staged, err := h.loadRequest(manifest, number, stagingName)
+		return err == nil && order.Serial >= max(1, staged.ReplacementSerial) && (order.MemberKey != staged.MemberKey || order.IsWithdrawn)
 	}
-	// A withdrawal or a reversal, which skips the share check, may have returned the seat to this host's present node.
-	mayHaveSeat := order.IsWithdrawn || order.SkipsShareCheck || order.Serial > staged.ReplacementSerial || order.MemberKey == present.MemberKey
-	return !mayHaveSeat && !manifest.Nodes[number].Request.IsSameMachine(present)
+	if err != nil || manifest.Nodes[number].Request != (Request{}) {
+		return err == nil && manifest.isFormerMachine(present)
+	}
+	// Another copy of the operator directory gave the order. A reversal skips the share check, and follows the order that displaced its machine.
+	mayBeReversal := order.SkipsShareCheck && order.Serial > present.ReplacementSerial+1
+	return order.Serial >= max(1, present.ReplacementSerial) && order.MemberKey != present.MemberKey && !order.IsWithdrawn && !mayBeReversal
 }
 
 // saveConfiguredTrustFiles updates a node's topology_file and tls.ca_file if they are not the host's. It keeps a newer topology, and its CA.
@@ -197,7 +200,7 @@ func newUnenrolledError(number int) error {
 }
 
 // verifyEnrollment returns the configuration of a node whose keys the manifest certifies.
-func (h Host) verifyEnrollment(manifest *Manifest, signed *topology.Signed, number int) (node.Config, error) {
+func (h Host) verifyEnrollment(manifest *Manifest, number int) (node.Config, error) {
 	if _, err := h.loadRequest(manifest, number, ""); errors.Is(err, fs.ErrNotExist) {
 		return node.Config{}, fmt.Errorf("the manifest does not enroll the new node %d; run `dilmun node replace %[1]d --request FILE` and use the manifest that it writes", number)
 	} else if err != nil {
@@ -209,9 +212,6 @@ func (h Host) verifyEnrollment(manifest *Manifest, signed *topology.Signed, numb
 	}
 	if config.Node != number || config.OperatorPublicKey != manifest.OperatorKey {
 		return node.Config{}, fmt.Errorf("%s has another node number than %d, or another operator_public_key than the manifest", h.GetConfigPath(number), number)
-	}
-	if number >= min(signed.GetNodeCount(), len(manifest.Nodes)) {
-		return node.Config{}, newUnenrolledError(number)
 	}
 	if manifest.Nodes[number].Certificate == "" {
 		return node.Config{}, manifest.newMissingCertificateError(number)
