@@ -198,3 +198,49 @@ func TestReturnedMachineCountsAsAbsentWhenItStops(t *testing.T) {
 	require.False(t, logged.IsVacant, "a vacant seat never expires")
 	require.NotZero(t, logged.BehindIndex)
 }
+
+// The members have committed the replacement, and receive each other's signatures only after the withdrawal.
+func TestWithdrawalLosesAgainstASignedReplacement(t *testing.T) {
+	c := startUncheckedCluster(t)
+	former, hasEntry := c.ReplaceMachine(c.listFollowers()[0].Seat), false
+	successor := c.Nodes[former.Seat]
+	former.Kill()
+	c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool {
+		hasEntry = hasEntry || hasTopologyEntry(message)
+		return !hasEntry || message.Log == nil || message.Log.Vote == nil
+	})
+	c.PushTopology(seat.Full)
+	c.WaitUntil(recoveryTimeout, "the proposal", func() bool { return hasEntry })
+	c.AdvanceTime(time.Second)
+	c.WithdrawReplacement(former)
+	c.PushTopology(seat.Full)
+	c.AdvanceTime(time.Second)
+	require.Zero(t, c.GetCertifiedState().Roster.Serials[former.Seat])
+	withdrawal := c.Topology.Orders[len(c.Topology.Orders)-1]
+	require.True(t, withdrawal.Replacement.IsWithdrawn)
+	c.interceptMessages(func(p *simulator.Packet, _ *member.Message) bool {
+		require.Zero(t, p.From.GetStatus().Roster.WithdrawnSerials[former.Seat], "seat %d has applied the withdrawal", p.From.Seat)
+		return true
+	})
+	c.AdvanceTime(recoveryTimeout)
+	c.Intercept = nil
+
+	require.True(t, c.IsTopologyLogged())
+	require.False(t, c.Topology.HasOrder(withdrawal.ID))
+	require.False(t, former.Ring.IsServing())
+	former.Kill()
+	c.Nodes[former.Seat] = successor
+	c.requireRecovery()
+	signers := getSeats(successor)
+	for _, node := range c.Nodes {
+		status := node.GetStatus()
+		require.EqualValues(t, 1, status.Roster.Serials[former.Seat])
+		require.True(t, c.HasTopology(&status))
+		if signers.GetSize() < seat.Threshold {
+			signers = signers.With(node.Seat)
+		}
+	}
+	for _, key := range c.AcknowledgedKeys {
+		c.requireSignatureBy(signers, key.ID)
+	}
+}

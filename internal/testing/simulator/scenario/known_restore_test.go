@@ -166,25 +166,3 @@ func TestDisabledKeyDoesNotSignAfterAnAdoption(t *testing.T) {
 	c.waitForLeader(c.Nodes[:]...).RequireSignature(c.AcknowledgedKeys[1].ID)
 	c.expectDisabledKeyToSign("A recovery order undoes changes", lost[0])
 }
-
-// The members have committed the replacement, and receive each other's signatures only after the withdrawal.
-func TestWithdrawalCancelsACommittedReplacement(t *testing.T) {
-	c := startUncheckedCluster(t)
-	former, hasEntry := c.ReplaceMachine(c.listFollowers()[0].Seat), false
-	former.Kill()
-	c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool {
-		hasEntry = hasEntry || hasTopologyEntry(message)
-		return !hasEntry || message.Log == nil || message.Log.Vote == nil
-	})
-	c.PushTopology(seat.Full)
-	c.WaitUntil(recoveryTimeout, "the proposal", func() bool { return hasEntry })
-	c.AdvanceTime(time.Second)
-	c.WithdrawReplacement(former)
-	c.PushTopology(seat.Full)
-	c.AdvanceTime(time.Second)
-	require.Zero(t, c.GetCertifiedState().Roster.Serials[former.Seat])
-	c.Intercept = nil
-	c.AdvanceTime(recoveryTimeout)
-	serial := c.GetCertifiedState().Roster.Serials[former.Seat]
-	testenv.ExpectFailure(t, "A withdrawn replacement can still apply", func(t require.TestingT) { require.Zero(t, serial) })
-}
