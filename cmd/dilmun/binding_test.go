@@ -15,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/node"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/rosterchain"
 )
 
 // removeBinding turns the result of `fleet init` into that of release 5de5922.
@@ -92,8 +93,10 @@ func TestNodeRejoinsAfterAHandoverOfRelease5de5922(t *testing.T) {
 		f.waitForState(number, client.NodeCurrent)
 	}
 	_, signed := f.loadTopology()
+	chain := rosterchain.Open(signed.Topology, 0)
+	defer chain.Close()
 	require.Eventually(t, func() bool {
-		return fetchNewestRoster(t.Context(), signed, 0, []client.NodeStatus{{Node: 1, RosterVersion: 2}}).Version == 2
+		return chain.FetchNewest(t.Context(), []client.NodeStatus{{Node: 1, RosterVersion: 2}}).Version == 2
 	}, waitTimeout, pollInterval, "two rotations")
 	f.proposeOrder("fleet checkpoint")
 	f.submitProposal("tester1", "tester2")

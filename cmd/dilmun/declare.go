@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
@@ -69,15 +68,13 @@ func checkPeerViews(fleet *client.FleetStatus, node int) error {
 
 // waitForStatus returns the last error of check, unless that accepts a status in time. A node that was killed a moment ago is still current in its peers' view.
 func (s *operatorSession) waitForStatus(ctx context.Context, check func(*client.FleetStatus) error) error {
-	for deadline := time.Now().Add(replaceAnswerTimeout); ; {
+	return wait.Retry(ctx, replaceAnswerTimeout, recoveryPollInterval, func() error {
 		fleet, err := s.sdk.GetStatus(ctx)
 		if err != nil {
 			return err
 		}
-		if err = check(fleet); err == nil || time.Now().After(deadline) || wait.Sleep(ctx, recoveryPollInterval) != nil {
-			return err
-		}
-	}
+		return check(fleet)
+	})
 }
 
 // checkStopped returns an error if a group may still count on one of nodes.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/node"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/rosterchain"
 )
 
 // After `fleet recover`, the checkpoint can be a roster that the adopted log has not had.
@@ -30,7 +30,9 @@ func TestReplaceOrderNamesNoLostCheckpoint(t *testing.T) {
 	_, signed := s.loadTopology()
 	draft := signed.Clone()
 	draft.Groups[0].Checkpoint.Version = 1000
-	named := fetchNewestRoster(t.Context(), &topology.Signed{Topology: draft}, 0, fleet.Nodes)
+	chain := rosterchain.Open(draft, 0)
+	defer chain.Close()
+	named := chain.FetchNewest(t.Context(), fleet.Nodes)
 	require.Less(t, named.Version, draft.Groups[0].Checkpoint.Version, "no member has had the roster, so the leader refuses the order")
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,14 +54,11 @@ func (c *fleetRecoverCommand) Run(ctx context.Context, session *operatorSession)
 	if err := c.validateFlags(session); err != nil {
 		return err
 	}
-	plans, refusals, err := c.planRecoveries(ctx, session)
-	if err != nil {
-		return err
-	}
+	plans, refusals := c.planRecoveries(ctx, session)
 	if len(plans) == 0 && refusals == nil {
 		return session.app.printResult(object{"groups": []int{}}, "No group that answers waits for a recovery order.")
-	} else if len(plans) == 0 {
-		return refusals
+	} else if len(plans) == 0 || ctx.Err() != nil {
+		return cmp.Or(refusals, ctx.Err())
 	}
 	orders, keyRecoveries := map[uint16]topology.Recovery{}, map[uint16]roster.KeyRecovery{}
 	recovered, abandonedNodes := []int{}, []int{}
@@ -117,14 +115,11 @@ func (s *operatorSession) validateGroups(groups []int) error {
 	return nil
 }
 
-// planRecoveries returns the plan of each selected group that waits. refusals names the groups that no order can recover.
-func (c *fleetRecoverCommand) planRecoveries(ctx context.Context, session *operatorSession) (plans map[uint16]*fleetstatus.RecoveryPlan, refusals, err error) {
-	for deadline := time.Now().Add(recoveryPlanTimeout); ; {
-		groups, err := session.fetchRecoveryStatus(ctx)
-		if err != nil {
-			return nil, nil, err
-		}
-		plans, refusals = map[uint16]*fleetstatus.RecoveryPlan{}, nil
+// planRecoveries returns the plan of each selected group that waits, and an error for the groups that no order can recover.
+func (c *fleetRecoverCommand) planRecoveries(ctx context.Context, session *operatorSession) (plans map[uint16]*fleetstatus.RecoveryPlan, refusals error) {
+	refusals = wait.Retry(ctx, recoveryPlanTimeout, recoveryPollInterval, func() error {
+		plans = map[uint16]*fleetstatus.RecoveryPlan{}
+		groups, refusals := session.fetchRecoveryStatus(ctx)
 		for _, status := range groups {
 			if len(c.Groups) > 0 && !slices.Contains(c.Groups, int(status.Group)) {
 				continue
@@ -135,13 +130,9 @@ func (c *fleetRecoverCommand) planRecoveries(ctx context.Context, session *opera
 				refusals = errors.Join(refusals, err)
 			}
 		}
-		if refusals == nil || time.Now().After(deadline) {
-			return plans, refusals, nil
-		}
-		if err := wait.Sleep(ctx, recoveryPollInterval); err != nil {
-			return nil, nil, err
-		}
-	}
+		return refusals
+	})
+	return plans, refusals
 }
 
 func (c *fleetRecoverCommand) buildOptions(group uint16) fleetstatus.RecoveryOptions {
@@ -186,15 +177,6 @@ func (s *operatorSession) checkRecoveries(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func countMatches[Element any](elements []Element, matches func(Element) bool) (count int) {
-	for _, element := range elements {
-		if matches(element) {
-			count++
-		}
-	}
-	return count
 }
 
 type fleetResumeSigningCommand struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/rosterchain"
 )
 
 // This file has what a replace order learns from the nodes first.
@@ -54,8 +56,14 @@ func (s *operatorSession) fetchOrderRosters(ctx context.Context, fleet []client.
 		members := slices.DeleteFunc(slices.Clone(selectGroup(fleet, groups[i]*seat.Count)), func(status client.NodeStatus) bool {
 			return slices.Contains(nodes, status.Node) || s.Topology.GetMember(status.Node).Lost
 		})
-		newest[i] = fetchNewestRoster(ctx, s.Topology, uint16(groups[i]), members)
-		substitutes[i] = findLostCheckpoint(ctx, s.Topology, uint16(groups[i]), newest[i])
+		chain := rosterchain.Open(s.Topology.Topology, groups[i])
+		defer chain.Close()
+		newest[i] = chain.FetchNewest(ctx, members)
+		// No new machine could verify its rejoin from a lost checkpoint.
+		if proven, isLost := chain.FetchSubstitute(ctx); isLost && proven.Version >= newest[i].Version {
+			fmt.Fprintf(os.Stderr, "dilmun: the log of group %d lacks its checkpoint, so the order moves that to roster version %d\n", groups[i], proven.Version)
+			substitutes[i] = &proven
+		}
 		return nil
 	})
 	rosters := map[int]roster.Roster{}

@@ -199,7 +199,7 @@ func (s *operatorSession) compareBranch(ctx context.Context, branch *groupstate.
 // fetchComparison returns the answer that 4 members of the group give. One of them is honest, so its positions are within part.
 func (s *operatorSession) fetchComparison(ctx context.Context, group uint16, part groupstate.RestorePart) (comparison groupstate.RestoreComparison, err error) {
 	data := codec.Marshal(part)
-	for deadline := time.Now().Add(comparisonTimeout); ; {
+	err = wait.Retry(ctx, comparisonTimeout, recoveryPollInterval, func() error {
 		answers, failures := make([]string, seat.Count), make([]error, seat.Count)
 		_ = provision.RunInParallel(seat.Count, func(index int) error {
 			answer, err := s.sdk.CompareBranch(ctx, topology.GetNodeNumber(group, seat.Index(index)), data)
@@ -208,16 +208,12 @@ func (s *operatorSession) fetchComparison(ctx context.Context, group uint16, par
 		})
 		for _, answer := range answers {
 			if answer != "" && countMatches(answers, func(other string) bool { return other == answer }) >= seat.Threshold {
-				return comparison, codec.UnmarshalTrusted([]byte(answer), &comparison)
+				return codec.UnmarshalTrusted([]byte(answer), &comparison)
 			}
 		}
-		if time.Now().After(deadline) {
-			return comparison, errors.Join(fmt.Errorf("no %d members of group %d gave the same comparison; repeat the command once they are current", seat.Threshold, group), errors.Join(failures...))
-		}
-		if err := wait.Sleep(ctx, recoveryPollInterval); err != nil {
-			return comparison, err
-		}
-	}
+		return errors.Join(fmt.Errorf("no %d members of group %d gave the same comparison; repeat the command once they are current", seat.Threshold, group), errors.Join(failures...))
+	})
+	return comparison, err
 }
 
 // endErasureHold is an order of its own, because a log can skip a topology, and must then erase no key that the skipped one would have added.
@@ -231,4 +227,13 @@ func (s *operatorSession) endErasureHold(ctx context.Context, group uint16) erro
 	}
 	_, err = s.sendOrders(ctx)
 	return err
+}
+
+func countMatches[Element any](elements []Element, matches func(Element) bool) (count int) {
+	for _, element := range elements {
+		if matches(element) {
+			count++
+		}
+	}
+	return count
 }

@@ -7,18 +7,13 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/rosterchain"
 )
-
-// rosterSearchLinkCount is the first step of the search in fetchReplacementRosters.
-const rosterSearchLinkCount = 256
 
 // enrollFormerMachine gives the seat back to the machine that made the request, unless that is new to the seat.
 // The member key in such a request is obsolete, so an ordinary replace order would freeze the seat.
@@ -88,9 +83,12 @@ func (s *operatorSession) reverseOrder(ctx context.Context, former provision.For
 	if err != nil {
 		return err
 	}
-	formerKey, err := fetchFormerKey(ctx, s.Topology, former, selectGroup(fleet, node))
-	if err != nil {
-		return err
+	group, index := topology.LocateNode(node)
+	chain := rosterchain.Open(s.Topology.Topology, int(group))
+	defer chain.Close()
+	formerKey, isProven := chain.FetchFormerKey(ctx, index, topology.Replacement{Serial: former.OrderSerial, Roster: former.OrderRoster})
+	if !isProven {
+		return fmt.Errorf("no member proves the last member key of the former node %d; start the members of its group, and repeat this command", node)
 	}
 	if err := s.ReverseReplacement(former, formerKey, s.fetchOrderRosters(ctx, fleet, []int{node})[node]); err != nil {
 		return err
@@ -111,46 +109,4 @@ func (s *operatorSession) pushReversal(ctx context.Context, node int) error {
 		return fmt.Errorf("%w\n%s", err, advice)
 	}
 	return nil
-}
-
-// fetchFormerKey returns the member key that the seat had when the group applied the order that replaced former.
-// The order's own roster may be older, and a key that was replaced since may be stolen.
-func fetchFormerKey(ctx context.Context, signed *topology.Signed, former provision.FormerMachine, members []client.NodeStatus) (roster.Key, error) {
-	node := former.Request.Node
-	group, index := topology.LocateNode(node)
-	order := topology.Replacement{Serial: former.OrderSerial, Roster: former.OrderRoster}
-	if signed.Groups[group].Checkpoint.Serials[index] >= order.Serial && order.Roster.Version > 0 {
-		// The links before the checkpoint are deleted.
-		return order.Roster.Keys[index], nil
-	}
-	if before, _, isProven := fetchReplacementRosters(ctx, signed, node, order, members); isProven {
-		return before.Keys[index], nil
-	}
-	return roster.Key{}, fmt.Errorf("no member proves the last member key of the former node %d; start the members of its group, and repeat this command", node)
-}
-
-// fetchReplacementRosters returns the last roster in which the serial of node's seat is below order.Serial, and the next one.
-func fetchReplacementRosters(
-	ctx context.Context, signed *topology.Signed, node int, order topology.Replacement, members []client.NodeStatus,
-) (before, after roster.Roster, isProven bool) {
-	group, index := topology.LocateNode(node)
-	trusted := signed.Groups[group].Checkpoint
-	if order.Roster.Version > trusted.Version && order.Roster.Serials[index] < order.Serial {
-		trusted = order.Roster
-	}
-	router := routing.NewRouter(routing.Config{Roots: pki.AnyAuthority, GetTopology: func() *topology.Signed { return signed }})
-	defer router.Close()
-	for _, status := range members {
-		for linkCount := uint64(rosterSearchLinkCount); trusted.Serials[index] < order.Serial; {
-			_, next, err := followRosterChain(ctx, router.GetNode(status.Node), signed.Topology, trusted, trusted.Version+linkCount)
-			if next.Serials[index] >= order.Serial {
-				if linkCount = (next.Version - trusted.Version) / 2; linkCount == 0 {
-					return trusted, next, true
-				}
-			} else if trusted = next; err != nil {
-				break
-			}
-		}
-	}
-	return before, after, false
 }

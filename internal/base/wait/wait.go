@@ -3,6 +3,7 @@ package wait
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
@@ -25,6 +26,20 @@ func Until(ctx context.Context, interval time.Duration, isDone func() (bool, err
 		}
 		if err := Sleep(ctx, interval); err != nil {
 			return err
+		}
+	}
+}
+
+// Retry calls try at once, and again after each interval, until it succeeds or timeout has passed. It returns
+// the last error of try, joined with the cause of ctx if that has ended. It interrupts no call.
+func Retry(ctx context.Context, timeout, interval time.Duration, try func() error) error {
+	for deadline := time.Now().Add(timeout); ; {
+		err := try()
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+		if cause := Sleep(ctx, interval); cause != nil {
+			return errors.Join(cause, err)
 		}
 	}
 }
