@@ -76,9 +76,10 @@ func (s *State) scheduleErasures(reports []Report) {
 	isReported := len(slices.DeleteFunc(slices.Clone(reports), func(report Report) bool { return report.SettledIndex < s.DeletionIndex })) >= erasureReportCount
 	s.PostponedErasureCount = 0
 	for number, shard := range s.Shards {
-		slots := append(s.listErasableSlots(uint32(number)), shard.listUnusedSlots()...)
+		deleted := s.listErasableSlots(uint32(number))
+		slots := append(deleted, shard.listUnusedSlots()...)
 		if len(slots) == 0 || !isReported || shard.ErasureHeldUntilMS > s.DelayClockMS || s.Abandonment.DisputedShards[uint32(number)] {
-			s.PostponedErasureCount += len(slots)
+			s.PostponedErasureCount += len(deleted)
 			continue
 		}
 		keyChecksum, err := sharing.SubtractKeys(shard.Curve, shard.DeriveWeights(), shard.KeyChecksum, shard.PublicKeys, slots)

@@ -173,7 +173,8 @@ func (o *Order) IsInEffect(t *Topology) bool {
 	case OrderResumeSigning:
 		return !g.IsSigningHeld
 	case OrderKeyRestore:
-		return g.RestoreSerial == o.Serial && (g.KeyRestore == nil || bytes.Equal(g.KeyRestore.Data, o.KeyRestore.Data))
+		// A body that has dropped the data does not tell which order had the serial.
+		return g.RestoreSerial == o.Serial && g.KeyRestore != nil && bytes.Equal(g.KeyRestore.Data, o.KeyRestore.Data)
 	default:
 		return o.isCoveredBy(g)
 	}

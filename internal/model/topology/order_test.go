@@ -105,6 +105,16 @@ func TestRepeatedOrdersLeaveTheSet(t *testing.T) {
 	require.Equal(t, []any{false, BootID(6), []byte{4}}, []any{signed.GetMember(3).Lost, signed.GetMember(3).IntactBootID, signed.Groups[0].KeyRestore.Data})
 }
 
+func TestRestoreIsNotInEffectAfterAnotherWithItsSerial(t *testing.T) {
+	restoreKeys := func(data byte) *Signed {
+		return applyOrders(t, buildMigrated(t), func(next *Topology) { next.Groups[0].KeyRestore = &KeyRestore{Data: []byte{data}} }, "a", "b")
+	}
+	stale, other := restoreKeys(1), restoreKeys(2)
+	require.True(t, stale.Orders[0].IsInEffect(stale.Topology))
+	require.False(t, stale.Orders[0].IsInEffect(other.Topology))
+	require.False(t, stale.Orders[0].IsInEffect(other.DraftSuccessor()))
+}
+
 func TestOrderForAGroupNeedsAQuorumOfThePresentOperators(t *testing.T) {
 	base := buildMigrated(t)
 	review := proposeOrders(t, base, replaceNode)

@@ -206,6 +206,7 @@ func TestRecoveryOrderKeepsTheSharesOfAnImportThatItUndoes(t *testing.T) {
 	}
 	c.AdvanceTime(reservationLifetime + time.Minute)
 	c.Nodes[0].RefreshKey(kept.ID)
+	require.False(t, hasAlert(c.Nodes[0], member.AlertErasurePostponed), "no key is deleted")
 
 	require.Empty(t, c.RestoreKeys(branch, c.Nodes[0]))
 	c.Nodes[0].RequireCall(c.AuthorizeRequest(auth.Request{Operation: auth.EnableKey, KeyID: undone.ID}))
