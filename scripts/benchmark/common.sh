@@ -68,6 +68,6 @@ create_keys() {
 # run_load prints the main figures of a run. Arguments go to dilmun bench.
 run_load() {
   "$DILMUN" bench --json --key-file "$keys" "$@" | jq -c '{
-    invalid: .invalid_count, refused: .refused_count, cpu_ms: .cpu_ms_per_signature, client_cpu_ms: .generator_cpu_ms_per_request, max_share_age_s,
+    invalid: .invalid_count, refused: .refused_count, refusals, first_refusal, cpu_ms: .cpu_ms_per_signature, client_cpu_ms: .generator_cpu_ms_per_request, max_share_age_s,
     p50_p99_p999_max_ms: ((.schemes + .classes) | map_values([.p50_ms, .p99_ms, .p999_ms, .max_ms]))}'
 }

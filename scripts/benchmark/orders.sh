@@ -27,10 +27,13 @@ check_keys() {
 
 # The spare shards of 1,024 keys suffice for both curves.
 time_command "start of $node_count nodes" start_cluster --nodes "$node_count" --spare-shards $((key_count * 7 / node_count / 2048 + (key_count > 0 ? 2 : 1)))
-time_command status "$DILMUN" status
-time_command "credential add" "$DILMUN" credential add backend --role sign --out "$work_directory/backend"
+for run in 1 2 3; do
+  time_command status "$DILMUN" status
+  time_command "credential add" "$DILMUN" credential add "backend-$run" --role sign --out "$work_directory/backend-$run"
+done
 ((key_count > 0)) || exit 0
-create_keys --keys "$key_count" --mix "$schnorr_mix"
+# Many groups on few cores cannot generate spare keys as fast as one bulk creation asks for them.
+for step in $(seq 10); do create_keys --keys $((key_count * step / 10)) --mix "$schnorr_mix" >/dev/null; done
 seq 0 $((node_count / 7 - 1)) | xargs -P 8 -I GROUP "$DILMUN" key create --scheme ed25519 --group GROUP --label group-GROUP >/dev/null
 
 mapfile -t lost_nodes < <(seq 0 $((node_count - 1)) | awk '$1 % 7 < 3')
