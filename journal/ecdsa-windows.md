@@ -30,4 +30,15 @@ At a round trip of 150 ms, the signers' reports named the only working set after
 | Leave it 20 ms after the first report on all members | 0 of 50; 11 of 100; at 200 ms 22 of 50 |
 | And start the OT setups after 100 ms of silence, instead of after the probes | 0 of 100; at 200 ms 0 of 50 |
 
-One request is still refused at 300 ms, and 67 of 250 at 110 ms, all at their deadline.
+At 300 ms a single request was still refused, for three reasons. The signers probed only after the coordinator's stall query, a round trip late; they now do so 320 ms into a stalled session.
+Their timeout of 300 ms equalled the round trip; it is now 320. And the coordinator lost its wake-up 20 ms after a survey, if that was the attempt's first report. It now takes 1,560 ms.
+
+The rest is a known limit. With the delays in force from the group's start, these requests of a burst of 250 missed their deadline:
+
+| round trip | idle group | after 500 signatures, so with a reserve |
+| --- | --- | --- |
+| 66 ms | 0 | 0 |
+| 110 ms | 64 | 0 |
+| 300 ms | 249 | 249 |
+
+Trying all 35 sets at once would save the search, for 35 times the work at every stall. OT setups for all 42 pairs at all times would save 2.5 round trips, and be renewed with each refresh. Neither was built.

@@ -4,9 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // startBurstInPartition sends requestCount ECDSA requests when the partition begins. delay is one-way.
@@ -32,6 +35,23 @@ func TestDistantMembersSignAtTheStartOfAPartition(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestVeryDistantMembersSignAtTheStartOfAPartition(t *testing.T) {
+	g, outcomes := startBurstInPartition(t, 150*time.Millisecond, signingtest.FirstSigners, 1)
+	requireNoRefusal(t, g, outcomes)
+}
+
+func TestIdleGroupSignsALargeBurstAtTheStartOfAPartition(t *testing.T) {
+	g, outcomes := startBurstInPartition(t, 55*time.Millisecond, signingtest.FirstSigners, 250)
+	for _, outcome := range outcomes {
+		g.AwaitOutcome(outcome)
+	}
+	testenv.ExpectLimit(t, "ECDSA must find the only working set of a partition", func(t require.TestingT) {
+		for _, outcome := range outcomes {
+			require.NoError(t, outcome.Err)
+		}
+	})
 }
 
 func TestDistantMembersSignABurstAtTheStartOfAPartition(t *testing.T) {

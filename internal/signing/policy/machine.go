@@ -161,9 +161,11 @@ func (e Disconnection) applyTo(m *Machine) {
 	m.failAttempt(e.AttemptID, seat.NewSet(e.Member))
 }
 
-// wakeRequest makes advanceRequest run at wakeTime.
+// wakeRequest makes advanceRequest run at wakeTime, or at the end of a survey before it.
 func (m *Machine) wakeRequest(r *request, wakeTime time.Time) {
-	r.wakeTime = wakeTime
+	if r.wakeTime = wakeTime; m.now.Before(m.failures.surveyTime) && m.failures.surveyTime.Before(wakeTime) {
+		r.wakeTime = m.failures.surveyTime
+	}
 	heap.Fix(&m.schedule, r.heapIndex)
 }
 

@@ -156,10 +156,9 @@ func (m *Machine) advanceAttempts(r *request) time.Duration {
 		reason = retry.First
 	case len(running) == 0 || delay <= 0:
 	case m.hasLinkedAlternative(r, running):
-		for _, a := range running {
-			m.endAttempt(a)
+		for ; len(running) > 0; running = running[1:] {
+			m.endAttempt(running[0])
 		}
-		running = nil
 	case r.needsSearchAttempt(len(running)):
 		for _, a := range running {
 			avoided = append(avoided, a.signers)
@@ -201,7 +200,7 @@ func (m *Machine) recordSurvey() {
 	if m.now.Sub(m.failures.surveyTime) > retry.MaxHedgeDelay {
 		m.failures.surveyTime = m.now.Add(retry.MinBackoff)
 		for _, r := range slices.Clone(m.schedule) {
-			m.wakeRequest(r, m.now.Add(min(r.wakeTime.Sub(m.now), retry.MinBackoff)))
+			m.wakeRequest(r, r.wakeTime)
 		}
 	}
 }

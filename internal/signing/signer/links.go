@@ -8,8 +8,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// probeTimeout exceeds the round trip between two regions.
-const probeTimeout = retry.MaxHedgeDelay
+// probeTimeout exceeds the round trip between antipodes, which is about 300 ms.
+const probeTimeout = 320 * time.Millisecond
 
 // SilenceObserver is a Protocol whose precomputation depends on all members.
 type SilenceObserver interface {

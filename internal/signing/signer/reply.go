@@ -94,6 +94,9 @@ func (s *Session) endSession() {
 		return
 	}
 	s.isEnded = true
+	if s.stallTimer != nil {
+		s.stallTimer.Stop()
+	}
 	if s.Handler != nil {
 		s.Handler.EraseSecrets()
 	}

@@ -90,6 +90,8 @@ type Session struct {
 	isEnded     bool
 	// hasLinkReport is set by scheduleLinkReport.
 	hasLinkReport bool
+	// stallTimer runs while a protocol with rounds does.
+	stallTimer scheduler.Timer
 	// approval is the last round of approval requests.
 	approval approvalRound
 }
@@ -125,14 +127,20 @@ func (s *Session) handleControl(kind wire.Kind) {
 	if kind == wire.KindCancel {
 		s.endSession()
 	} else if s.Handler != nil {
-		round, missing := s.Handler.DescribeRound()
-		// A partition also delays the VOLEs of peers that reach each other, so a peer that sends anything is named only if no other is silent.
-		if silent := missing.Filter(s.isPeerSilent); silent != 0 {
-			missing = silent | wire.FlagPeersSilent
-			s.scheduleLinkReport(round, seat.Full)
-		}
+		round, missing := s.inspectStall()
 		s.requester.send(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(missing), round}})
 	}
+}
+
+// inspectStall returns the fields of a stall report, and starts a link report if a peer is silent.
+func (s *Session) inspectStall() (round byte, missing seat.Set) {
+	round, missing = s.Handler.DescribeRound()
+	// A partition also delays the VOLEs of peers that reach each other, so a peer that sends anything is named only if no other is silent.
+	if silent := missing.Filter(s.isPeerSilent); silent != 0 {
+		missing = silent | wire.FlagPeersSilent
+		s.scheduleLinkReport(round, seat.Full)
+	}
+	return round, missing
 }
 
 func (s *Session) isPeerSilent(peer seat.Index) bool {
@@ -233,6 +241,8 @@ func (s *Session) startProtocol(key *keyring.Key) {
 	}
 	if wire.HasRounds(s.id.scheme) {
 		s.sendReply(wire.StatusAccepted, nil)
+		// The stall query of a distant coordinator would come a round trip later.
+		s.stallTimer = s.owner.Scheduler.AfterFunc(probeTimeout, func() { s.RunTask(func() { s.inspectStall() }) })
 	}
 	s.owner.protocols[s.id.scheme].StartSession(s, s.start.Payload)
 	s.deliverEarlyRounds()
