@@ -42,3 +42,10 @@ A seed replays only on its own commit, so the cause of seed 700224 was reproduce
 Another model checked by reading whether this open bug (`TestSlowFifthMemberKeepsAShortRefreshInterval`) has a fix. P7 requires both a refresh in each interval, and that it heals each member that stays up.
 Healing takes round trips of that member, so for each interval some round trip breaks one of the two. Counting a slow member as down keeps the interval, but leaves its copies useful.
 The argument holds. It does not justify the fixed 10 s at the default interval: that limit could grow, together with the time for which participants keep the seeds of an unfinished exchange.
+
+Now a peer whose heartbeats take more than 5 s is unstable, as after a silence, so no plan requires it. Each member measures its own link, and whoever can delay that can also cause the silence.
+A second model accepted that rule. It refuted the argument above in part: offers that are sent ahead would save 2 of the 3 round trips. So the rest is a limit of this protocol, and has no fix only if one round trip exceeds the interval.
+
+One simulated run each of 950 s, at an interval of 900 s and with 2 members down, kept the interval without an election at round trips of 4.5, 5, 5.5 and 12 s. All raised `member_omitted`.
+From 5 s on, the omitted shard was refreshed about every 20 s, as for any omitted member. At an interval of 120 s, round trips of 4.5 and 5.5 s stopped refresh; a member key then lasts 6 s and a log entry takes 2 s, so a rotation invalidated the reports of each tick.
+`TestRefreshOmitsAFifthMemberThatWouldMissEveryRound` fails without the rule.

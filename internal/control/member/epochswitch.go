@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -22,6 +23,8 @@ const (
 	// The switches wait for one peer alone for at most maxSoleWait, and for 1/soleWaitDivisor of the time, so a corrupt one delays few.
 	maxSoleWait     = 2500 * time.Millisecond
 	soleWaitDivisor = 10
+	// A peer beyond maxRoundTrip could miss the timeout of every round of an exchange, so no plan requires it.
+	maxRoundTrip = 5 * time.Second
 )
 
 // getDelay returns the decaying peak of a peer's round trips, or the lateness of its next heartbeat.
@@ -32,6 +35,9 @@ func (t *peerTable) getDelay(index seat.Index) time.Duration {
 
 // recordRoundTrip follows recordHeartbeat.
 func (t *peerTable) recordRoundTrip(index seat.Index, roundTrip time.Duration) {
+	if p, now := &t.rows[index], t.clock.GetUptime(); roundTrip > maxRoundTrip {
+		p.unstableUntil = now + refresh.ExclusionTime
+	}
 	if roundTrip > t.getDelay(index) {
 		t.rows[index].peakRoundTrip, t.rows[index].peakAt = roundTrip, t.clock.GetUptime()
 	}

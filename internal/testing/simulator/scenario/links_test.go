@@ -91,6 +91,21 @@ func TestRefreshWaitsForASlowFifthMember(t *testing.T) {
 	}
 }
 
+func TestRefreshOmitsAFifthMemberThatWouldMissEveryRound(t *testing.T) {
+	c := startCluster(t, linkSettings)
+	followers := c.listFollowers()
+	killNodes(followers[:2]...)
+	c.Intercept = func(p *simulator.Packet) bool {
+		if p.From == followers[2] || p.To == followers[2] {
+			p.Delay = 6 * time.Second
+		}
+		return true
+	}
+	c.AdvanceTime(30 * time.Second)
+	epoch := c.getEpoch()
+	require.True(t, c.RunUntil(2*linkSettings.GetRefreshInterval(), func() bool { return c.getEpoch() > epoch }))
+}
+
 // Only the leader sees the silences, so it counts the member as unstable while the participants require it.
 func TestRefreshWaitsForASlowFifthMemberThatIsUnstableAtTheLeader(t *testing.T) {
 	c := startCluster(t, topology.Settings{RefreshIntervalMS: 60_000, MaxAbsenceMS: linkSettings.MaxAbsenceMS})
@@ -120,7 +135,7 @@ func TestSlowFifthMemberKeepsAShortRefreshInterval(t *testing.T) {
 		return true
 	}
 	isOverdue := c.RunUntil(6*interval, func() bool { return followers[3].GetStatus().OldestShareAge > interval })
-	testenv.ExpectFailure(t, "A slow fifth member delays refresh", func(t require.TestingT) { require.False(t, isOverdue) })
+	testenv.ExpectLimit(t, "A refresh takes 3 round trips of the fifth-nearest live member", func(t require.TestingT) { require.False(t, isOverdue) })
 }
 
 // A corrupt leader can feign any failure of its own links, so they must not make a plan of 4 acceptable.
