@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/edverify"
 )
 
 // rememberedSignatureCount covers the seals of one page of the log.
@@ -29,7 +31,7 @@ func (k Key) VerifyMessage(message, signature []byte) bool {
 	if _, isFound := validSignatures.Get(hash); isFound {
 		return true
 	}
-	isValid := ed25519.Verify(k[:], message, signature)
+	isValid := edverify.Verify(k, message, signature)
 	if isValid {
 		validSignatures.Add(hash, struct{}{})
 	}
