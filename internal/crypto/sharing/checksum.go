@@ -99,7 +99,13 @@ func ComputeKeyChecksum(c curve.ID, w Weights, publicKeys []byte) ([]byte, error
 	if err := w.validateFor(c, len(keys)); err != nil {
 		return nil, err
 	}
-	return new(curve.Point).SumProductsVarTime(c, w.values, keys).Encode(), nil
+	sum := new(curve.Point).SetIdentity(c)
+	for _, part := range mapChunks(len(keys), func(first, end int) *curve.Point {
+		return new(curve.Point).SumProductsVarTime(c, w.values[first:end], keys[first:end])
+	}) {
+		sum.Add(sum, part)
+	}
+	return sum.Encode(), nil
 }
 
 // checksumList holds the checksums that are present, in ascending seat order.

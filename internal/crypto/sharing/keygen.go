@@ -3,8 +3,8 @@ package sharing
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -60,25 +60,25 @@ func ComputePublicShares(c curve.ID, shares []byte) ([]byte, error) {
 // pass VerifyChecksums, with weights that depend on it.
 func CombinePublicShares(c curve.ID, vectors [seat.Threshold][]byte) (keyVector []byte, err error) {
 	var publicShares [seat.Threshold][]curve.Point
-	var errs [seat.Threshold]error
-	processors.RunInParallel(len(vectors), func(i int) { publicShares[i], errs[i] = decodePoints(c, vectors[i]) })
 	for i, vector := range vectors {
 		if len(vector) != len(vectors[0]) {
 			return nil, newMalformedError("public shares of seat %d have %d bytes, those of seat 0 have %d", i, len(vector), len(vectors[0]))
 		}
-		if errs[i] != nil {
-			return nil, fmt.Errorf("public shares of seat %d: %w", i, errs[i])
+		if publicShares[i], err = decodePoints(c, vector); err != nil {
+			return nil, fmt.Errorf("public shares of seat %d: %w", i, err)
 		}
 	}
 	keys := publicShares[0]
-	for slot := range keys {
-		var column [seat.Threshold]curve.Point
-		for i := range column {
-			column[i] = publicShares[i][slot]
+	return slices.Concat(mapChunks(len(keys), func(first, end int) []byte {
+		for slot := first; slot < end; slot++ {
+			var column [seat.Threshold]curve.Point
+			for i := range column {
+				column[i] = publicShares[i][slot]
+			}
+			keys[slot].SumSmallProductsVarTime(c, firstSeatFactors[:], column[:])
 		}
-		keys[slot].SumSmallProductsVarTime(c, firstSeatFactors[:], column[:])
-	}
-	return encodePoints(c, keys), nil
+		return encodePoints(c, keys[first:end])
+	})...), nil
 }
 
 // ExpandKeyVector returns the compressed public keys of a key vector. Each has
