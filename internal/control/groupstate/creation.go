@@ -46,7 +46,7 @@ func getPlacementKey(request *auth.Request, batchIndex uint32, step uint64) Requ
 }
 
 func computePlacementKey(idHash auth.IDHash, homeGroup *uint16, batchIndex uint32, step uint64) RequestKey {
-	digest := codec.ComputeDigest("placement-key", idHash, homeGroup, batchIndex, step)
+	digest := codec.ComputeDigest("placement-key", idHash[:], homeGroup, batchIndex, step)
 	return RequestKey(digest[:])
 }
 

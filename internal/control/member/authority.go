@@ -73,5 +73,5 @@ func (a *authority) isPeerAuthorized(index seat.Index) bool {
 
 // getIntactPeers returns the reachable, authorized peers that have their log.
 func (a *authority) getIntactPeers() seat.Set {
-	return a.peers.seats.Filter(func(i seat.Index) bool { return a.peers.rows[i].IsIntact && a.isPeerAuthorized(i) })
+	return a.peers.getWithLog().Filter(func(i seat.Index) bool { return a.isAuthorized(i, a.peers.rows[i].provenKeys) })
 }

@@ -132,8 +132,9 @@ func (m *Member) receiveHeartbeat(envelope Envelope, message *Message) {
 
 // getLiveSeats returns the reachable members that vote and hear this one, this one included.
 func (m *Member) getLiveSeats() seat.Set {
+	now := m.getUptime()
 	live := m.authority.getIntactPeers().Filter(func(i seat.Index) bool {
-		return m.peers.rows[i].IsVoting && m.getUptime()-m.peers.rows[i].acknowledgedAt < reachableTimeout
+		return m.peers.rows[i].IsVoting && now-m.peers.rows[i].acknowledgedAt < reachableTimeout
 	})
 	if m.log.IsVoting() {
 		live = live.With(m.config.Seat)

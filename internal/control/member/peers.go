@@ -100,11 +100,18 @@ func (t *peerTable) recordAcknowledgement(index seat.Index) {
 	p.acknowledgedAt = now
 }
 
-func (t *peerTable) isReachable(index seat.Index) bool {
-	return t.rows[index].BootID != 0 && t.clock.GetUptime()-t.rows[index].receivedAt < reachableTimeout
+func (p *peer) isReachableAt(now time.Duration) bool {
+	return p.BootID != 0 && now-p.receivedAt < reachableTimeout
 }
 
-func (t *peerTable) getReachable() seat.Set { return t.seats.Filter(t.isReachable) }
+func (t *peerTable) isReachable(index seat.Index) bool {
+	return t.rows[index].isReachableAt(t.clock.GetUptime())
+}
+
+func (t *peerTable) getReachable() seat.Set {
+	now := t.clock.GetUptime()
+	return t.seats.Filter(func(i seat.Index) bool { return t.rows[i].isReachableAt(now) })
+}
 
 // getWithLog returns the reachable peers that claim an intact log.
 func (t *peerTable) getWithLog() seat.Set {

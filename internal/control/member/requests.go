@@ -20,7 +20,7 @@ func (m *Member) Submit(request *auth.Request, done func(Reply)) {
 		return
 	}
 	m.holdCancellation(request)
-	m.requests.Submit(m.buildRequestView(), request, done)
+	m.requests.Submit(&requests.View{State: m.state, Topology: m.topology.Topology, Now: m.getUptime()}, request, done)
 }
 
 func (m *Member) buildRequestView() *requests.View {

@@ -36,13 +36,15 @@ func (m *Member) getOpenPeers() seat.Set {
 
 // getRunningSeats returns the live members, and the open peers that were live within maxStallTime.
 func (m *Member) getRunningSeats() seat.Set {
-	return m.getLiveSeats() | m.getOpenPeers().Filter(func(i seat.Index) bool { return m.getUptime()-m.peers.rows[i].acknowledgedAt < maxStallTime })
+	now := m.getUptime()
+	return m.getLiveSeats() | m.getOpenPeers().Filter(func(i seat.Index) bool { return now-m.peers.rows[i].acknowledgedAt < maxStallTime })
 }
 
 // getStalledPeers returns the running peers whose process responds, while their heartbeats are missing or have only just resumed.
 func (m *Member) getStalledPeers() seat.Set {
+	now := m.getUptime()
 	return (m.getRunningSeats() & m.peers.seats & m.config.GetResponsivePeers()).Filter(func(i seat.Index) bool {
-		return !m.peers.isReachable(i) || m.getUptime()-m.peers.rows[i].connectedAt < reachableTimeout
+		return !m.peers.rows[i].isReachableAt(now) || now-m.peers.rows[i].connectedAt < reachableTimeout
 	})
 }
 

@@ -119,6 +119,7 @@ type Tracker struct {
 func (t *Tracker) IsEmpty() bool { return len(t.requests) == 0 }
 
 // Submit refuses a request at once if the backlog is too large. Otherwise Advance or FailAll calls done.
+// It reads only State, Topology and Now of view.
 func (t *Tracker) Submit(view *View, request *auth.Request, done func(Reply)) {
 	isCopy := slices.ContainsFunc(t.requests, func(pending *pendingRequest) bool { return bytes.Equal(pending.request.Signature, request.Signature) })
 	if len(t.requests) >= MaxPendingCount || t.exceedsLookupLimit(view, request) || !isCopy && t.exceedsCreationLimit(view, request) {
