@@ -63,6 +63,8 @@ type Call[Response any] struct {
 	// further members must respond. Without it, the first response ends the call.
 	Collect func(node *Node, response Response) (missingCount int)
 
+	// settled is nil, or points to the members whose response a further round would only repeat.
+	settled *seat.Set
 	// throttle is nil unless the call counts toward one.
 	throttle *throttle
 }
@@ -208,7 +210,7 @@ func (e *execution[Response]) listMembers() []*Node {
 func (e *execution[Response]) startRound() {
 	e.queue = slices.DeleteFunc(e.listMembers(), func(node *Node) bool {
 		failure := e.failures[node.GetSeat()]
-		return e.running.Has(node.GetSeat()) || failure != nil && !failure.Code.IsRetryable()
+		return e.running.Has(node.GetSeat()) || e.settled != nil && e.settled.Has(node.GetSeat()) || failure != nil && !failure.Code.IsRetryable()
 	})
 	e.startAttempts()
 }

@@ -133,7 +133,9 @@ type Tally[Answer any] struct {
 // RequireAgreement makes call verify each vote, and succeed once 4 members agree. At most 3 are corrupt, so that answer is
 // the group's. Only the keys of one roster count: member keys that were stolen at different times must not add up to a quorum.
 func (t *Tally[Answer]) RequireAgreement(r *Router, call *Call[Vote[Answer]]) {
+	var responders, settled seat.Set
 	send := call.Send
+	call.settled = &settled
 	call.Send = func(ctx context.Context, node *Node) (Vote[Answer], error) {
 		vote, err := send(ctx, node)
 		if err == nil {
@@ -149,6 +151,10 @@ func (t *Tally[Answer]) RequireAgreement(r *Router, call *Call[Vote[Answer]]) {
 			if matching := attested.Filter(func(i seat.Index) bool { return t.Votes[i].agreesWith(&t.Votes[candidate]) }); matching.GetSize() > t.Agreeing.GetSize() {
 				t.Agreeing = matching
 			}
+		}
+		// Until a vote differs, only further members can complete the call.
+		if responders, settled = responders.With(node.GetSeat()), 0; responders == t.Agreeing {
+			settled = responders
 		}
 		if t.IsUnanimous {
 			return seat.Count - t.Agreeing.GetSize()
