@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -34,16 +35,16 @@ type modelCall struct {
 	// owner is the name of the owner's key, or empty.
 	owner    string
 	isLookup bool
-	// mayBeUnavailable permits an error without an outcome, after which the call may take effect at any time.
-	mayBeUnavailable bool
 
+	err        error
 	keyID      keyid.ID
 	code       client.Code
 	isRejected bool
 }
 
+// isUnknown reports a refusal without an outcome, after which the call may take effect at any time.
 func (c *modelCall) isUnknown() bool {
-	return c.mayBeUnavailable && !c.isRejected && (c.code == client.CodeNoQuorum || c.code == client.CodeUnavailable)
+	return !c.isRejected && slices.Contains([]client.Code{client.CodeNoQuorum, client.CodeUnavailable, client.CodeOverloaded}, c.code)
 }
 
 // modelState is indexed by call. A key is 1 plus the index of the call that created it.
@@ -164,13 +165,14 @@ func (c *logCluster) sendCall(sdk *client.Client, call *modelCall) {
 		call.keyID, err = keyid.Parse(key.ID)
 	}
 	if err != nil {
-		call.code, call.isRejected = client.GetErrorCode(err), client.IsRejected(err)
+		call.err, call.code, call.isRejected = err, client.GetErrorCode(err), client.IsRejected(err)
 	}
 }
 
 func TestConcurrentCreationsAndLookupsMatchTheSequentialModel(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			c, random := startLogCluster(t), rand.New(rand.NewPCG(seed, 0))
 			for historyIndex := range historyCount {
 				var calls history
@@ -184,12 +186,17 @@ func TestConcurrentCreationsAndLookupsMatchTheSequentialModel(t *testing.T) {
 						call := &calls[index]
 						*call = generateCall(random, fmt.Sprint(seed, "-", historyIndex, "-"), fmt.Sprint("owner-", index%2))
 						sdk := c.clients[call.credential]
-						if call.mayBeUnavailable = hasOutage; hasOutage {
+						if hasOutage {
 							sdk = c.openClient(call.credential, client.Options{})
 						}
 						running.Go(func() { c.sendCall(sdk, call) })
 					}
 					running.Wait()
+					for _, call := range calls[round*roundSize:][:roundSize] {
+						if call.isUnknown() && (!hasOutage || call.code == client.CodeOverloaded) {
+							assert.NoError(t, call.err, "round %d of history %d", round, historyIndex)
+						}
+					}
 					if hasOutage {
 						c.setGroupNetwork(1, apitest.Connected)
 					}

@@ -35,8 +35,8 @@ func (c *logCluster) requireKeyID(options client.CreateOptions) string {
 func (c *logCluster) requireRejection(code client.Code, options client.CreateOptions) {
 	c.t.Helper()
 	_, err := c.sdk.CreateKey(c.t.Context(), client.Ed25519, options)
-	require.True(c.t, client.IsRejected(err), err)
 	require.Equal(c.t, code, client.GetErrorCode(err), err)
+	require.True(c.t, client.IsRejected(err), err)
 }
 
 func TestRejectedCreationsLeaveTheLabelForAnExistingKey(t *testing.T) {
