@@ -1,18 +1,25 @@
 package placement_test
 
 import (
-	"context"
-	"sync"
+	"fmt"
+	"net/http"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/control/member"
-	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/server/apiserver"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
 )
 
 func TestLookupCountsOnceTowardTheRateLimit(t *testing.T) {
@@ -26,42 +33,43 @@ func TestLookupCountsOnceTowardTheRateLimit(t *testing.T) {
 	}
 }
 
-// exclusiveLimit admits a batch after the first only once it has made requiredCount consecutive requests.
-type exclusiveLimit struct {
-	sync.Mutex
-	batchIndex   uint32
-	requestCount int
-}
-
-func (l *exclusiveLimit) admitBatch(batchIndex uint32) bool {
-	const requiredCount = 9
-	l.Lock()
-	defer l.Unlock()
-	if l.batchIndex != batchIndex {
-		l.batchIndex, l.requestCount = batchIndex, 0
+func TestMemberWithoutATokenConfirmsCreations(t *testing.T) {
+	t.Parallel()
+	c := startLogCluster(t)
+	var requests []*dilmunv1.CreateKeysRequest
+	for index := range 8 {
+		request := auth.Request{
+			Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, RequestID: fmt.Sprint("r", index), HomeGroup: new(uint16(0)), HasGroup: true,
+			ExpiresAtMS: time.Now().Add(auth.MaxLifetime / 2).UnixMilli(),
+		}
+		request.Sign(apitest.ClusterID, "create", apitest.DeriveKey(apitest.CredentialID))
+		require.Empty(t, c.logs[0].proposeCommand(&groupstate.Command{Request: &request}))
+		requests = append(requests, apiwire.EncodeCreateKeys(&request))
 	}
-	l.requestCount++
-	return batchIndex == 0 || l.requestCount > requiredCount
-}
-
-type limitedBackend struct {
-	apiserver.Backend
-	limit *exclusiveLimit
-}
-
-func (b limitedBackend) Submit(ctx context.Context, request *auth.Request) (member.Reply, error) {
-	if !b.limit.admitBatch(request.BatchIndex) {
-		return member.Reply{}, apierror.New(apierror.RateLimited, "scripted")
+	c.PublishTopology(func(next *topology.Topology) { next.FindCredential("create").RateLimit = 1 })
+	transport := &http.Transport{TLSClientConfig: pki.NewClientConfig(c.Roots, 0), ForceAttemptHTTP2: true}
+	defer transport.CloseIdleConnections()
+	keys := dilmunv1connect.NewKeyServiceClient(&http.Client{Transport: transport}, "https://"+c.Nodes[0].Address)
+	for _, request := range requests {
+		response, err := keys.CreateKeys(t.Context(), request)
+		require.NoError(t, err)
+		require.Len(t, response.GetKeys(), 1)
 	}
-	return b.Backend.Submit(ctx, request)
 }
 
 func TestRateLimitedBatchesDoNotStarveEachOther(t *testing.T) {
 	t.Parallel()
-	var limit exclusiveLimit
-	c := startLogCluster(t, func(config *apiserver.Config) { config.Backend = limitedBackend{config.Backend, &limit} })
-	count := 3 * c.Nodes[0].GetTopology().Settings.ShardSize
-	keys, err := c.sdk.CreateKeys(t.Context(), client.Ed25519, count, client.CreateOptions{RequestID: "bulk"})
-	require.NoError(t, err)
-	require.Len(t, keys, count)
+	const callCount, keyCount = 6, 80
+	c := startLogCluster(t)
+	c.PublishTopology(func(next *topology.Topology) { next.FindCredential("create").RateLimit = 1 })
+	var calls errgroup.Group
+	for index := range callCount {
+		sdk := c.openClient("create", longTimeout)
+		calls.Go(func() error {
+			keys, err := sdk.CreateKeys(t.Context(), client.Ed25519, keyCount, client.CreateOptions{RequestID: fmt.Sprint("bulk-", index)})
+			assert.True(t, err != nil || keys[keyCount-1].IsConfirmed)
+			return err
+		})
+	}
+	require.NoError(t, calls.Wait())
 }
