@@ -70,8 +70,6 @@ type creation struct {
 	firstHome int
 	// successCount is the number of batches that have succeeded.
 	successCount atomic.Int64
-	// rateLimitMutex serializes the batches that got rate_limited. Each needs several tokens, so parallel ones starve each other.
-	rateLimitMutex sync.Mutex
 }
 
 // CreateKey creates one key. See CreateKeys.
@@ -189,7 +187,6 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32
 	request.KnownGroupCount = uint16(c.client.GetGroupCount())
 	var retryDeadline time.Time
 	var knownSuccessCount int64
-	isRateLimited := false
 	for {
 		var err error
 		for i, home := range homes {
@@ -213,12 +210,6 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32
 		mayRetry := code.IsRetryable() && knownSuccessCount > 0 || code == apierror.Overloaded && c.template.Count > batchSize
 		if !mayRetry || time.Now().After(retryDeadline) {
 			return nil, err
-		}
-		if code == apierror.RateLimited && !isRateLimited {
-			// The holder ends with the same ctx, so this wait does too.
-			isRateLimited = true
-			c.rateLimitMutex.Lock()
-			defer c.rateLimitMutex.Unlock()
 		}
 		if wait.Sleep(ctx, batchRetryDelay) != nil {
 			return nil, ctx.Err()

@@ -119,21 +119,12 @@ type queryKey struct{}
 // queryRateFactor lets every member of a group query both names of a request twice.
 const queryRateFactor = 4 * seat.Count
 
-// chargedCreationCount exceeds the creations that a node has in progress for credentials with a low limit.
-const chargedCreationCount = 1024
+// minQueryRate covers the creations that wait for a token at a low limit. Each member that their clients ask follows their routes again.
+const minQueryRate = 256
 
-// chargeRequest counts the further copies of a creation as queries. Each member that the client asks
-// sends some, which would take the tokens of the credential's other creations.
+// chargeRequest counts each call for a creation as a query. chargingBackend takes its token.
 func (s *Server) chargeRequest(ctx context.Context, credential *topology.Credential, request *auth.Request) error {
-	isQuery := ctx.Value(queryKey{}) != nil
-	if isQuery || credential.RateLimit == 0 || request.Operation != auth.CreateKey || request.FindOnly {
-		return s.chargeBucket(credential, isQuery)
-	}
-	err := s.chargeBucket(credential, s.chargedCreations.Contains(string(request.Signature)))
-	if err == nil {
-		s.chargedCreations.Add(string(request.Signature), struct{}{})
-	}
-	return err
+	return s.chargeBucket(credential, ctx.Value(queryKey{}) != nil || request.Operation == auth.CreateKey && !request.FindOnly)
 }
 
 // chargeRateLimit charges a signing request of a direct connection.
@@ -150,7 +141,7 @@ func (s *Server) chargeBucket(credential *topology.Credential, isQuery bool) err
 	if limit == 0 {
 		return nil
 	} else if isQuery {
-		limit = max(limit, limit*queryRateFactor) // The product may overflow.
+		limit = max(limit, limit*queryRateFactor, minQueryRate) // The product may overflow.
 	}
 	bucket, _ := s.buckets.LoadOrStore(rateLimit{credential.ID, limit, isQuery}, rate.NewLimiter(rate.Limit(limit), limit))
 	if !bucket.(*rate.Limiter).Allow() {

@@ -3,10 +3,12 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/server/placement"
@@ -25,6 +27,38 @@ func (s *Server) serveCreateKeys(ctx context.Context, request *auth.Request) (*d
 		response.Attestation = s.attestKeys(ctx, request, response.GetKeys())
 	}
 	return response, nil
+}
+
+// chargedCreationCount exceeds the creations that a node has in progress for credentials with a low limit.
+const chargedCreationCount = 1024
+
+// chargingBackend takes a token of the rate limit when this node first proposes a step of a creation. The members that
+// only confirm a step take none: concurrent creations would each hold some of the tokens that all of them need.
+type chargingBackend struct {
+	Backend
+	server *Server
+}
+
+func (b chargingBackend) Submit(ctx context.Context, step *auth.Request) (member.Reply, error) {
+	credential, charged := b.GetTopology().FindCredential(step.CredentialID), b.server.chargedCreations
+	if credential != nil && credential.RateLimit > 0 && !step.FindOnly && !step.StepOptions.IsQuery && !charged.Contains(string(step.Signature)) && !b.isDecided(ctx, step) {
+		if err := b.server.chargeBucket(credential, false); err != nil {
+			return member.Reply{}, err
+		}
+		charged.Add(string(step.Signature), struct{}{})
+	}
+	return b.Backend.Submit(ctx, step)
+}
+
+var errUndecided = errors.New("the log has not decided the step")
+
+func (b chargingBackend) isDecided(ctx context.Context, step *auth.Request) bool {
+	return b.ReadState(ctx, func(state *groupstate.State) error {
+		if state.FindDecision(step) == nil {
+			return errUndecided
+		}
+		return nil
+	}) == nil
 }
 
 // placementService implements dilmunv1connect.PlacementServiceHandler.
