@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -69,24 +70,24 @@ func (l *Log) AppendTopology(signed *topology.Signed) {
 	l.enqueueChanges(lines, previous.logIndex, next)
 }
 
-// encodeBatch numbers lines after previousSequence.
-func (l *Log) encodeBatch(lines []changeLine, previousSequence, logIndex uint64) *batch {
+// encodeBatch numbers lines after the cursor previous.
+func (l *Log) encodeBatch(lines []changeLine, previous cursor, logIndex uint64) *batch {
 	var buffer bytes.Buffer
 	encoder := json.NewEncoder(&buffer)
 	for i, line := range lines {
-		line.setOrigin(l.node, previousSequence+uint64(i)+1)
+		line.setOrigin(l.node, previous.sequence+uint64(i)+1, len(previous.topology.Groups))
 		_ = encoder.Encode(line) // Lines always encode.
 	}
-	return &batch{Sequence: previousSequence + uint64(len(lines)), LogIndex: logIndex, LineCount: len(lines), Lines: buffer.Bytes()}
+	return &batch{Sequence: previous.sequence + uint64(len(lines)), LogIndex: logIndex, LineCount: len(lines), Lines: buffer.Bytes()}
 }
 
 // enqueueChanges moves the cursor to logIndex, and to nextTopology unless that is nil.
 func (l *Log) enqueueChanges(lines []changeLine, logIndex uint64, nextTopology *topology.Topology) {
 	// Signing must not wait for the encoding.
 	next := l.getCursor()
-	encoded := l.encodeBatch(lines, next.sequence, logIndex)
+	next.topology = cmp.Or(nextTopology, next.topology)
+	encoded := l.encodeBatch(lines, next, logIndex)
 	if nextTopology != nil {
-		next.topology = nextTopology
 		encoded.Topology, _ = json.Marshal(nextTopology) // A topology always encodes.
 	}
 	l.queueMutex.Lock()
@@ -102,7 +103,7 @@ func (l *Log) enqueueChanges(lines []changeLine, logIndex uint64, nextTopology *
 	default:
 		l.droppedCount.Add(uint64(len(lines)))
 		if !l.batches[len(l.batches)-1].isOverflow {
-			overflow := l.encodeBatch([]changeLine{&skipLine{newHeader(eventSkipChanges, time.Now()), logIndex, causeFullQueue}}, next.sequence, next.logIndex)
+			overflow := l.encodeBatch([]changeLine{&skipLine{newHeader(eventSkipChanges, time.Now()), logIndex, causeFullQueue}}, next, next.logIndex)
 			overflow.isOverflow = true
 			l.enqueueBatch(overflow)
 			next.sequence++

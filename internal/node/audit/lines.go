@@ -34,14 +34,18 @@ type header struct {
 	Node    int       `json:"node"`
 	// Sequence counts from 1: the sign lines of a process, or all other lines of a directory. It includes dropped lines.
 	Sequence uint64 `json:"sequence"`
+	// GroupCount is that of the node's topology, so that a query can tell which files are missing. A sign line omits it.
+	GroupCount int `json:"group_count,omitempty"`
 }
 
 // changeLine is a pointer to a line that is no sign line.
 type changeLine interface {
-	setOrigin(node int, sequence uint64)
+	setOrigin(node int, sequence uint64, groupCount int)
 }
 
-func (h *header) setOrigin(node int, sequence uint64) { h.Node, h.Sequence = node, sequence }
+func (h *header) setOrigin(node int, sequence uint64, groupCount int) {
+	h.Node, h.Sequence, h.GroupCount = node, sequence, groupCount
+}
 
 func newHeader(event string, eventTime time.Time) header {
 	return header{Version: formatVersion, Time: eventTime.UTC(), Event: event}

@@ -50,6 +50,9 @@ func (s *series) checkSequence(q *query, next *line) {
 		return
 	}
 	s.nodes[next.Node] = true
+	if q.To.IsZero() || next.Time.Before(q.To) {
+		s.groupCount = max(s.groupCount, next.GroupCount)
+	}
 	if next.Event == eventSign {
 		previous := &s.lastSign
 		if next.Sequence <= previous.Sequence {
@@ -91,11 +94,13 @@ func (q *query) reportUncheckedTimes(all []*series) {
 	}
 }
 
-// reportFinalGaps names the changes that no series of a directory has, and the members without a line in the read groups and the key's group.
+// reportFinalGaps names the changes that no series of a directory has, and the members without a line.
+// It expects the read groups and the key's group, or without a key all groups.
 func (q *query) reportFinalGaps(all []*series) {
 	q.reportUncheckedTimes(all)
-	runs, nodes := map[string][]sequenceRun{}, map[int]bool{}
+	runs, nodes, groupCount := map[string][]sequenceRun{}, map[int]bool{}, 0
 	for _, s := range all {
+		groupCount = max(groupCount, int(s.groupCount))
 		runs[s.directory] = append(runs[s.directory], s.changeRuns...)
 		maps.Copy(nodes, s.nodes)
 	}
@@ -113,6 +118,9 @@ func (q *query) reportFinalGaps(all []*series) {
 	expectedNodes := slices.Sorted(maps.Keys(nodes))
 	if id, err := keyid.Parse(q.KeyID); err == nil {
 		expectedNodes = append(expectedNodes, int(id.Group)*seat.Count)
+	}
+	for group := 0; group < groupCount && q.KeyID == ""; group++ {
+		expectedNodes = append(expectedNodes, group*seat.Count)
 	}
 	for _, node := range expectedNodes {
 		for index := range seat.Count {

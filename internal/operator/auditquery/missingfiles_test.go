@@ -42,3 +42,20 @@ func TestQueryJoinsLinesAfterAClockIsCorrected(t *testing.T) {
 	require.Contains(t, output, `"nodes":[0,1,2,3]`)
 	require.Equal(t, 1, strings.Count(output, `"key_id":"b"`))
 }
+
+func TestQueryWithoutAKeyReportsAGroupWithoutFiles(t *testing.T) {
+	files := map[string]string{}
+	for node := range 7 {
+		files[fmt.Sprint(node, "/audit.jsonl")] = formatLine(10, node, 1, "create_keys", `"group_count":2,"log_index":9,"key_id":"a"`)
+	}
+	output, gaps, err := runQuery(t, files, auditquery.Options{})
+	require.NoError(t, err)
+	require.NotContains(t, output, "group_count")
+	require.Len(t, gaps, 7)
+	require.Contains(t, gaps, "no file has a line of node 7")
+	for _, options := range []auditquery.Options{{KeyID: "a"}, {To: getTime(5)}} {
+		_, gaps, err = runQuery(t, files, options)
+		require.NoError(t, err)
+		require.Empty(t, gaps)
+	}
+}

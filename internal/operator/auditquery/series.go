@@ -44,6 +44,8 @@ type line struct {
 	RequestID   string `json:"request_id"`
 	Epoch       uint64 `json:"epoch"`
 	Coordinator int    `json:"coordinator"`
+	// GroupCount is 0 in a sign line, and in one of an earlier release.
+	GroupCount uint16 `json:"group_count"`
 	// Fields has all others.
 	Fields jsontext.Value `json:",embed"`
 }
@@ -67,6 +69,8 @@ type series struct {
 	segments                      segmentCounter
 	changeRuns                    []sequenceRun
 	nodes                         map[int]bool
+	// groupCount is the highest that a line before Options.To has.
+	groupCount uint16
 }
 
 // findSeries searches each root at any depth, and reports the audit logs that it cannot read.
