@@ -67,30 +67,40 @@ type Mask struct {
 }
 
 // OpenMasks returns the private keys of the slots, each verified against its public key. All releases must have the same digest.
+// It tries each set of 4 members with shares of one epoch, so 3 corrupt ones cannot spoil the shares of the others.
 func OpenMasks(c curve.ID, statement []byte, recipient Recipient, releases *[seat.Count]Release) (masks []Mask, err error) {
-	var holders seat.Set
-	for i := range seat.Full.All() {
-		if sameEpoch := seat.Full.Filter(func(j seat.Index) bool {
-			return len(releases[j].Ciphertext) > 0 && releases[j].Epoch == releases[i].Epoch
-		}); sameEpoch.GetSize() >= seat.Threshold {
-			holders = sameEpoch
+	err = ErrTooFewShares
+	for holders := range seat.Full + 1 {
+		if isOneEpoch(releases, holders) {
+			if masks, err = combineShares(c, statement, recipient, releases, holders); err == nil {
+				break
+			}
 		}
 	}
-	first, size := &releases[0], c.GetPointSize()
-	if holders == 0 {
-		return nil, ErrTooFewShares
-	} else if len(first.PublicKeys) == 0 {
+	return masks, err
+}
+
+// isOneEpoch reports whether holders are exactly 4 members that have released shares of the same epoch.
+func isOneEpoch(releases *[seat.Count]Release, holders seat.Set) bool {
+	epoch := uint64(0)
+	for holder := range holders.All() {
+		epoch = releases[holder].Epoch
+	}
+	return holders.GetSize() == seat.Threshold && holders == holders.Filter(func(i seat.Index) bool { return len(releases[i].Ciphertext) > 0 && releases[i].Epoch == epoch })
+}
+
+func combineShares(c curve.ID, statement []byte, recipient Recipient, releases *[seat.Count]Release, holders seat.Set) ([]Mask, error) {
+	first := &releases[0]
+	if len(first.PublicKeys) < c.GetPointSize() {
 		return nil, fmt.Errorf("the reservation in shard %d has no slot", first.Shard)
 	}
-	secrets := make([]curve.Scalar, len(first.PublicKeys)/size)
+	secrets := make([]curve.Scalar, len(first.PublicKeys)/c.GetPointSize())
 	defer clear(secrets)
 	for i := range secrets {
 		secrets[i].SetUint64(c, 0)
 	}
 	for holder := range holders.All() {
-		if holders.GetSize() > seat.Threshold {
-			holders = holders.Without(holder)
-		} else if err := releases[holder].addShares(secrets, statement, recipient, holders, holder); err != nil {
+		if err := releases[holder].addShares(secrets, statement, recipient, holders, holder); err != nil {
 			return nil, fmt.Errorf("the shares of seat %d in shard %d: %w", holder, first.Shard, err)
 		}
 	}
@@ -103,7 +113,7 @@ func OpenMasks(c curve.ID, statement []byte, recipient Recipient, releases *[sea
 	if string(publicKeys) != string(first.PublicKeys) {
 		return nil, fmt.Errorf("the shares of seats %v in shard %d do not match the public keys that all members attest", holders, first.Shard)
 	}
-	masks = make([]Mask, len(secrets))
+	masks := make([]Mask, len(secrets))
 	for i := range masks {
 		masks[i] = Mask{Shard: first.Shard, Slot: first.FirstSlot + uint32(i), Secret: secrets[i]}
 	}
