@@ -94,7 +94,7 @@ func (a *Agent) decodeRequest(ctx context.Context, operation auth.Operation, mes
 func (a *Agent) GetIdentity(context.Context, *dilmunv1.GetIdentityRequest) (*dilmunv1.GetIdentityResponse, error) {
 	current := a.client.topology.Load()
 	return &dilmunv1.GetIdentityResponse{
-		ClusterId: current.ClusterID, CredentialId: a.client.credentialID, GroupCount: uint32(len(current.Groups)), Namespace: a.client.getNamespace(),
+		ClusterId: current.ClusterID, CredentialId: a.client.credentialID, GroupCount: uint32(len(current.Groups)), Namespace: a.client.GetNamespace(),
 	}, nil
 }
 

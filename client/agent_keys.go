@@ -31,7 +31,7 @@ func (a *Agent) prepareCreation(request *auth.Request) error {
 	if request.Label != "" && request.RequestID == "" {
 		request.RequestID = auth.GeneratedIDPrefix + rand.Text()
 	}
-	request.BatchSize, request.Namespace = min(request.Count, auth.MaxCreateCount), cmp.Or(request.Namespace, a.client.getNamespace())
+	request.BatchSize, request.Namespace = min(request.Count, auth.MaxCreateCount), cmp.Or(request.Namespace, a.client.GetNamespace())
 	return nil
 }
 

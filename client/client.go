@@ -156,8 +156,8 @@ func (c *Client) WithNamespace(name string) *Client {
 	return &Client{session: c.session, onlyNode: c.onlyNode, namespace: &name}
 }
 
-// getNamespace returns the namespace of a request that names none. An empty name in WithNamespace gives an invalid one, and not another's keys.
-func (c *Client) getNamespace() string {
+// GetNamespace returns the namespace of a request that names none, or "" for "default". An empty name in WithNamespace gives an invalid one, and not another's keys.
+func (c *Client) GetNamespace() string {
 	if c.namespace != nil {
 		return cmp.Or(*c.namespace, " ")
 	}

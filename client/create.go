@@ -85,7 +85,7 @@ func (c *Client) CreateKey(ctx context.Context, scheme Scheme, options CreateOpt
 // FindKey returns the confirmed record of the key that was created with a label, or CodeKeyNotFound. It needs the role read.
 func (c *Client) FindKey(ctx context.Context, scheme Scheme, label string) (*Key, error) {
 	lookup := &creation{client: c}
-	keys, err := lookup.fetchBatch(ctx, auth.Request{Operation: auth.CreateKey, Scheme: scheme, Count: 1, BatchSize: 1, Label: label, Namespace: c.getNamespace(), FindOnly: true}, false)
+	keys, err := lookup.fetchBatch(ctx, auth.Request{Operation: auth.CreateKey, Scheme: scheme, Count: 1, BatchSize: 1, Label: label, Namespace: c.GetNamespace(), FindOnly: true}, false)
 	if err != nil {
 		// A node may report the outcome of a change, but a lookup makes none.
 		if !apierror.IsRejected(err) {
@@ -118,7 +118,7 @@ func (c *Client) createKeys(ctx context.Context, scheme Scheme, count int, optio
 	groupCount := c.GetGroupCount()
 	creation := &creation{client: c, addOwnerSignatures: addOwnerSignatures, firstHome: mathrand.N(groupCount), template: auth.Request{
 		Operation: auth.CreateKey, Scheme: scheme, Count: uint32(count), Owner: slices.Clone(options.Owner), OwnerType: options.OwnerType, RequestID: options.RequestID,
-		Label: options.Label, Namespace: c.getNamespace(),
+		Label: options.Label, Namespace: c.GetNamespace(),
 	}}
 	if options.Group != nil {
 		if err := c.checkGroup(ctx, *options.Group); err != nil {

@@ -5,24 +5,28 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/importshare"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 const (
-	// importBatchSize keys share their reservations, and maxImportBatchCount batches run at once. A crash wastes at most their slots.
+	// A batch has importBatchSize keys per group, which share their reservations, and maxImportBatchCount batches run at once. A crash wastes at most their slots.
 	importBatchSize, maxImportBatchCount = auth.MaxCreateCount, 3
-	// importCallsPerGroup stays below the backlog at which a member refuses creations.
-	importCallsPerGroup = 128
+	// maxRunningImportCount creations or lookups run per group. That leaves room in the backlog at which a member refuses creations.
+	maxRunningImportCount = 3 * apiwire.MaxImportCount
 	// reservationRetryDelay separates the rounds in which no group takes a reservation.
 	reservationRetryDelay = 250 * time.Millisecond
 )
@@ -33,8 +37,10 @@ type importer struct {
 	client    *Client
 	options   ImportOptions
 	namespace string
-	// calls has one element per running lookup or creation.
-	calls chan struct{}
+	// callSize is the number of creations or lookups in one call.
+	callSize int
+	// limits maps a group to the *semaphore.Weighted of its running creations and lookups.
+	limits sync.Map
 	// hasOnlyNewKeys is true from a batch whose lookups found nothing until a creation finds a key. It only saves lookups.
 	hasOnlyNewKeys atomic.Bool
 	// progressTime is that of the last result, or of the start.
@@ -50,7 +56,11 @@ type importTask struct {
 func (t importTask) isDone() bool { return t.result.Key != nil || t.result.Err != nil }
 
 func newImporter(c *Client, options ImportOptions) *importer {
-	m := &importer{client: c, options: options, namespace: c.getNamespace(), calls: make(chan struct{}, importCallsPerGroup*c.GetGroupCount())}
+	m := &importer{client: c, options: options, namespace: c.GetNamespace(), callSize: apiwire.MaxImportCount}
+	// A node refuses a whole call for one missing token.
+	if credential := c.topology.Load().FindCredential(c.credentialID); credential != nil && credential.RateLimit > 0 {
+		m.callSize = min(m.callSize, max(credential.RateLimit/seat.Threshold, 1))
+	}
 	m.progressTime.Store(new(time.Now()))
 	return m
 }
@@ -61,11 +71,12 @@ func (m *importer) importAll(ctx context.Context, imports []*Import) error {
 	// Each batch reports once the channel of its predecessor is closed.
 	reported := make(chan struct{})
 	close(reported)
-	for firstIndex := 0; firstIndex < len(imports) && batchCtx.Err() == nil; firstIndex += importBatchSize {
+	batchSize := importBatchSize * m.client.GetGroupCount()
+	for firstIndex := 0; firstIndex < len(imports) && batchCtx.Err() == nil; firstIndex += batchSize {
 		previous, own := reported, make(chan struct{})
 		reported = own
 		batches.Go(func() error {
-			results, err := m.importBatch(batchCtx, imports[firstIndex:min(firstIndex+importBatchSize, len(imports))])
+			results, err := m.importBatch(batchCtx, imports[firstIndex:min(firstIndex+batchSize, len(imports))])
 			if err != nil {
 				return err
 			}
@@ -88,7 +99,7 @@ func (m *importer) importBatch(ctx context.Context, imports []*Import) ([]Import
 	}
 	for isFirstRound := true; len(tasks) > 0; isFirstRound = false {
 		if !isFirstRound || !m.hasOnlyNewKeys.Load() {
-			if err := m.runCalls(ctx, len(tasks), func(ctx context.Context, i int) error { return m.findKey(ctx, tasks[i]) }); err != nil {
+			if err := m.findKeys(ctx, tasks); err != nil {
 				return nil, err
 			}
 			m.hasOnlyNewKeys.Store(!slices.ContainsFunc(tasks, importTask.isDone))
@@ -101,19 +112,6 @@ func (m *importer) importBatch(ctx context.Context, imports []*Import) ([]Import
 	return results, nil
 }
 
-// runCalls runs call for each index below count, within the limit of m.calls.
-func (m *importer) runCalls(ctx context.Context, count int, call func(ctx context.Context, index int) error) error {
-	running, callCtx := errgroup.WithContext(ctx)
-	for index := 0; index < count && callCtx.Err() == nil; index++ {
-		m.calls <- struct{}{} // The holders end with the same ctx, so this wait does too.
-		running.Go(func() error {
-			defer func() { <-m.calls }()
-			return call(callCtx, index)
-		})
-	}
-	return cmp.Or(running.Wait(), ctx.Err())
-}
-
 // waitForRetry returns err, unless a result has arrived within the stall timeout.
 func (m *importer) waitForRetry(ctx context.Context, err error, delay time.Duration) error {
 	if stallTime := time.Since(*m.progressTime.Load()); stallTime > m.options.StallTimeout {
@@ -124,22 +122,83 @@ func (m *importer) waitForRetry(ctx context.Context, err error, delay time.Durat
 	return wait.Sleep(ctx, delay)
 }
 
-// fetchKey repeats a lookup or a creation until the log has decided it, or the error is not retryable.
-func (m *importer) fetchKey(ctx context.Context, task importTask, request auth.Request) (*Key, error) {
-	for {
-		keys, err := (&creation{client: m.client}).fetchBatch(ctx, request, false)
-		switch {
-		case err == nil && string(keys[0].root.PublicKey) != string(task.secret.PublicKey):
-			return nil, apierror.New(apierror.Internal, "the members confirm key %s for label %q, which is not the imported one", keys[0].ID, task.label)
-		case err == nil:
-			return &keys[0], nil
-		case !apierror.GetCode(err).IsRetryable() || apierror.IsRejected(err):
-			return nil, err
+// importRequest is the creation or the lookup of a task. Each repetition sends the same body.
+type importRequest struct {
+	importTask
+	body auth.Request
+	// group is the one to ask, after referralCount referrals.
+	group         uint16
+	referralCount int
+	// handleAnswer receives the key with the task's public key, or an error that no repetition changes.
+	handleAnswer func(*Key, error) error
+}
+
+// sendRequests returns once each request's handleAnswer has.
+func (m *importer) sendRequests(ctx context.Context, requests []importRequest) error {
+	parts := map[uint16][]importRequest{}
+	for _, request := range requests {
+		if request.referralCount == 0 {
+			request.group = request.body.GetHomeGroup(m.client.topology.Load().Topology)
 		}
-		if err := m.waitForRetry(ctx, err, batchRetryDelay); err != nil {
-			return nil, err
+		parts[request.group] = append(parts[request.group], request)
+	}
+	var calls [][]importRequest
+	for _, part := range parts {
+		calls = slices.AppendSeq(calls, slices.Chunk(part, m.callSize))
+	}
+	return m.runCalls(ctx, calls)
+}
+
+func (m *importer) runCalls(ctx context.Context, calls [][]importRequest) error {
+	running, ctx := errgroup.WithContext(ctx)
+	for _, requests := range calls {
+		running.Go(func() error { return m.runCall(ctx, requests) })
+	}
+	return running.Wait()
+}
+
+// runCall is sendRequests for one call to one group. It repeats a failed call in halves, so that a request whose route is down delays no other.
+func (m *importer) runCall(ctx context.Context, requests []importRequest) error {
+	answers, err := m.fetchAnswers(ctx, requests)
+	if err != nil {
+		if !apierror.GetCode(err).IsRetryable() {
+			return err
+		} else if err := m.waitForRetry(ctx, err, batchRetryDelay); err != nil {
+			return err
+		}
+		return m.runCalls(ctx, slices.Collect(slices.Chunk(requests, (len(requests)+1)/2)))
+	}
+	var referred []importRequest
+	for i, request := range requests {
+		switch key := answers[i].Key; {
+		case key != nil && string(key.root.PublicKey) != string(request.secret.PublicKey):
+			return apierror.New(apierror.Internal, "the members confirm key %s for label %q, which is not the imported one", key.ID, request.label)
+		case key != nil || answers[i].Err != nil:
+			if err := request.handleAnswer(key, answers[i].Err); err != nil {
+				return err
+			}
+		case request.referralCount == auth.MaxRouteStep:
+			return apierror.New(apierror.Unavailable, "the groups disagree on which of them has label %q", request.label)
+		default:
+			request.group, request.referralCount = answers[i].group, request.referralCount+1
+			referred = append(referred, request)
 		}
 	}
+	return m.sendRequests(ctx, referred)
+}
+
+func (m *importer) fetchAnswers(ctx context.Context, requests []importRequest) ([]importAnswer, error) {
+	stored, _ := m.limits.LoadOrStore(requests[0].group, semaphore.NewWeighted(maxRunningImportCount))
+	limit := stored.(*semaphore.Weighted)
+	if err := limit.Acquire(ctx, int64(len(requests))); err != nil {
+		return nil, err
+	}
+	defer limit.Release(int64(len(requests)))
+	bodies := make([]*auth.Request, len(requests))
+	for i := range requests {
+		bodies[i] = new(requests[i].body)
+	}
+	return m.client.fetchImportAnswers(ctx, requests[0].group, bodies)
 }
 
 func (m *importer) setResult(task importTask, result ImportResult) {
@@ -147,11 +206,17 @@ func (m *importer) setResult(task importTask, result ImportResult) {
 	m.progressTime.Store(new(time.Now()))
 }
 
-// findKey sets the task's result, unless its label is unused.
-func (m *importer) findKey(ctx context.Context, task importTask) error {
-	request := task.buildRequest(m.namespace)
-	request.FindOnly = true
-	key, err := m.fetchKey(ctx, task, request)
+// findKeys sets the result of each task, unless its label is unused.
+func (m *importer) findKeys(ctx context.Context, tasks []importTask) error {
+	lookups := make([]importRequest, len(tasks))
+	for i, task := range tasks {
+		lookups[i] = importRequest{importTask: task, body: task.buildRequest(m.namespace), handleAnswer: func(key *Key, err error) error { return m.handleLookup(task, key, err) }}
+		lookups[i].body.FindOnly = true
+	}
+	return m.sendRequests(ctx, lookups)
+}
+
+func (m *importer) handleLookup(task importTask, key *Key, err error) error {
 	switch code := apierror.GetCode(err); {
 	case err == nil && key.State == KeyDeleted:
 		m.setResult(task, ImportResult{Err: apierror.New(apierror.KeyDeleted, "label %q names the deleted key %s; use a new label", task.label, key.ID)})
@@ -188,8 +253,12 @@ func (m *importer) createKeys(ctx context.Context, tasks []importTask) error {
 				served := part[:min(len(masks), len(part))]
 				part = part[len(served):]
 				running.Go(func() error {
-					defer clear(masks)
-					return m.runCalls(ctx, len(served), func(ctx context.Context, i int) error { return m.createKey(ctx, served[i], group, &masks[i]) })
+					creations := make([]importRequest, len(served))
+					for i, task := range served {
+						creations[i] = m.buildCreation(ctx, task, group, &masks[i])
+					}
+					clear(masks)
+					return m.sendRequests(ctx, creations)
 				})
 			}
 			return nil
@@ -216,22 +285,23 @@ func (m *importer) reserveMasks(ctx context.Context, preferred uint16, scheme Sc
 	}
 }
 
-// createKey leaves the task without a result if the slot's reservation has ended, or another creation has taken the label. It erases mask.
-func (m *importer) createKey(ctx context.Context, task importTask, group uint16, mask *importshare.Mask) error {
-	request := task.buildRequest(m.namespace)
-	request.Group, request.HasGroup, request.CredentialID, request.RequestID = group, true, m.client.credentialID, auth.GeneratedIDPrefix+rand.Text()
-	request.Import.Shard, request.Import.Slot = mask.Shard, mask.Slot
-	request.Import.Tweak = new(mask.Secret.Subtract(&task.secret.Scalar, &mask.Secret).Encode())[:]
-	request.ProveImport(m.client.topology.Load().ClusterID, &task.secret.Scalar)
-	key, err := m.fetchKey(ctx, task, request)
-	switch code := apierror.GetCode(err); {
-	case err == nil:
-		if id, _ := keyid.Parse(key.ID); id.Shard != mask.Shard || uint32(id.Slot) != mask.Slot {
-			m.hasOnlyNewKeys.Store(false)
+// buildCreation overwrites the secret of mask. The creation leaves the task without a result if the slot's reservation has ended, or another creation has taken the label.
+func (m *importer) buildCreation(ctx context.Context, task importTask, group uint16, mask *importshare.Mask) importRequest {
+	body := task.buildRequest(m.namespace)
+	body.Group, body.HasGroup, body.CredentialID, body.RequestID = group, true, m.client.credentialID, auth.GeneratedIDPrefix+rand.Text()
+	body.Import.Shard, body.Import.Slot = mask.Shard, mask.Slot
+	body.Import.Tweak = new(mask.Secret.Subtract(&task.secret.Scalar, &mask.Secret).Encode())[:]
+	body.ProveImport(m.client.topology.Load().ClusterID, &task.secret.Scalar)
+	return importRequest{importTask: task, body: body, handleAnswer: func(key *Key, err error) error {
+		switch code := apierror.GetCode(err); {
+		case err == nil:
+			if id, _ := keyid.Parse(key.ID); id.Shard != body.Import.Shard || uint32(id.Slot) != body.Import.Slot {
+				m.hasOnlyNewKeys.Store(false)
+			}
+			m.setResult(task, ImportResult{Key: key})
+		case code.IsRetryable() || code == apierror.Conflict || code == apierror.KeyDeleted || code == apierror.KeyDisabled:
+			return m.waitForRetry(ctx, err, 0)
 		}
-		m.setResult(task, ImportResult{Key: key})
-	case code.IsRetryable() || code == apierror.Conflict || code == apierror.KeyDeleted || code == apierror.KeyDisabled:
-		return m.waitForRetry(ctx, err, 0)
-	}
-	return err
+		return err
+	}}
 }

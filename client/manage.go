@@ -145,7 +145,7 @@ func (c *Client) ListKeys(ctx context.Context, options ListOptions) (*KeyPage, e
 			page.NextPageToken = strconv.Itoa(group)
 			break
 		}
-		request := &auth.Request{Operation: auth.ListKeys, Group: uint16(group), KeyID: after, Count: uint32(pageSize - len(page.Keys)), Namespace: c.getNamespace()}
+		request := &auth.Request{Operation: auth.ListKeys, Group: uint16(group), KeyID: after, Count: uint32(pageSize - len(page.Keys)), Namespace: c.GetNamespace()}
 		groupPage, err := groupClient.listGroupKeys(ctx, request)
 		if err != nil {
 			return nil, err

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -55,6 +57,11 @@ func TestCredentialReachesNoKeyOfAnotherNamespace(t *testing.T) {
 		keys[name] = key
 	}
 	input, _ := deriveImport(0)
+	// A line without a namespace is in the credential's only one.
+	file, line := filepath.Join(t.TempDir(), "keys.jsonl"), fmt.Sprintf(`{"scheme": %q, "private_key": %q, "label": "twice"`, input.Scheme, input.PrivateKey)
+	require.NoError(t, os.WriteFile(file, []byte(line+"}\n"+line+`, "namespace": "fees"}`), 0o600))
+	_, stderr, _ := c.runCommand("key", "import", "--file", file, "--profile", payerProfile)
+	require.Contains(t, stderr, "line 2: line 1 has the same scheme and label")
 	imported, err := payer.ImportKey(c.ctx, input)
 	require.NoError(t, err)
 	require.ElementsMatch(t, []string{keys["fees"].ID, imported.ID}, c.listKeyIDs(payer))

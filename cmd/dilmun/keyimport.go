@@ -23,12 +23,12 @@ type keyImportCommand struct {
 	namespaceFlag
 }
 
-func (c *keyImportCommand) readFile() (*importFile, error) {
+func (c *keyImportCommand) readFile(namespace string) (*importFile, error) {
 	if c.File != "-" {
-		return readFileWith(c.File, func(reader io.Reader) (*importFile, error) { return readImportFile(reader, c.Namespace) })
+		return readFileWith(c.File, func(reader io.Reader) (*importFile, error) { return readImportFile(reader, namespace) })
 	}
 	return readUntilSignal(func() (*importFile, error) {
-		return readImportFile(transform.NewReader(os.Stdin, inputfile.NewDecoder()), c.Namespace)
+		return readImportFile(transform.NewReader(os.Stdin, inputfile.NewDecoder()), namespace)
 	})
 }
 
@@ -36,7 +36,8 @@ func (c *keyImportCommand) Run(ctx context.Context, app *application, sdk *clien
 	if c.Wait <= 0 {
 		return fmt.Errorf("--wait is %v, expected a positive duration", c.Wait)
 	}
-	file, err := c.readFile()
+	sdk = c.selectNamespace(sdk)
+	file, err := c.readFile(sdk.GetNamespace())
 	if err != nil {
 		return err
 	}
@@ -46,7 +47,7 @@ func (c *keyImportCommand) Run(ctx context.Context, app *application, sdk *clien
 	bar := app.newProgressBar(len(file.imports), "importing keys")
 	notices := rate.Sometimes{Interval: retryNoticeInterval}
 	importedCount, refusedCount := 0, 0
-	_, err = c.selectNamespace(sdk).ImportKeys(ctx, file.imports, client.ImportOptions{
+	_, err = sdk.ImportKeys(ctx, file.imports, client.ImportOptions{
 		StallTimeout: c.Wait,
 		OnStall: func(err error) {
 			notices.Do(func() { fmt.Fprintln(os.Stderr, "dilmun: retrying after", err) })

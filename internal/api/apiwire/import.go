@@ -5,9 +5,27 @@ import (
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/importshare"
 )
+
+// MaxImportCount bounds the creations of one CreateImports request, so that its body stays within a node's limit.
+const MaxImportCount = 64
+
+// DigestImportResults returns what a member signs to attest one result for each of requests, and DigestUnattested of their keys.
+func DigestImportResults(clusterID string, requests []*auth.Request, results []*dilmunv1.CreateImportResult) (attested, unattested [32]byte) {
+	rows := make([][]any, len(results))
+	var keys []*dilmunv1.Key
+	for i, result := range results {
+		first := len(keys)
+		if key := result.GetKey(); key != nil {
+			keys = append(keys, key)
+		}
+		rows[i] = []any{DigestKeys(requests[i].BuildStatement(clusterID), keys[first:]), result.GetGroup(), result.GetError().GetCode(), result.GetError().GetOutcome()}
+	}
+	return codec.ComputeDigest("import-results", rows), DigestUnattested(keys)
+}
 
 // SendReserveImport sends a ReserveImport request to one node. attestations is empty, or holds each member's signature.
 func SendReserveImport(ctx context.Context, to dilmunv1connect.ImportServiceClient, r *auth.Request, attestations [][]byte) (importshare.Release, error) {

@@ -83,8 +83,8 @@ func (s *State) observeRequest(request *auth.Request) func() {
 			return
 		}
 		change := KeyChange{Request: request}
-		// A second name can get a key that has no tweak.
-		if request.Operation == auth.CreateKey && s.hasBinding(outcome.Slots[0]) {
+		// A second name can get a key that has no tweak. An import has brought its public key.
+		if request.Operation == auth.CreateKey && request.Import == nil && s.hasBinding(outcome.Slots[0]) {
 			creation := newKeys{changeIndex: len(s.effects.KeyChanges), slots: outcome.Slots}
 			for _, slots := range outcome.Slots {
 				creation.shards = append(creation.shards, s.GetShardKeys(slots.Shard))

@@ -143,6 +143,7 @@ func (s *State) prepareImport(request *auth.Request, outcome *Outcome) (func(), 
 		shard.AssignmentIndex, outcome.Slots = s.Index, []SlotRange{{Shard: number, FirstSlot: index, Count: 1}}
 		shard.Slots = shard.Slots.Append(keyring.Slot{Scheme: request.Scheme, Owner: request.Owner, Namespace: request.GetNamespace(), Import: newImportRecord(request.Import)}, 1)
 		shard.Bindings = append(shard.Bindings, keyring.Binding{Digest: digestCreation(request), FirstIndex: index, FirstSlot: uint16(slot), Count: 1})
+		s.GetShardKeys(number).CacheKey(int(index), request.Import.PublicKey)
 		s.effects.ChangedShards = append(s.effects.ChangedShards, number)
 	}, nil
 }

@@ -95,8 +95,14 @@ func (s *ShardKeys) FillCache(firstIndex, count int) {
 	count = max(0, min(count, len(s.Cache)-firstIndex))
 	encodings, size := s.computePublicKeys(firstIndex, count), s.Curve.GetPointSize()
 	for i := range count {
-		cached := &s.Cache[firstIndex+i]
-		cached.once.Do(func() { copy(cached.point[:], encodings[i*size:][:size]) })
+		s.CacheKey(firstIndex+i, encodings[i*size:][:size])
+	}
+}
+
+// CacheKey stores the public key of a new record, which the caller has computed or verified.
+func (s *ShardKeys) CacheKey(index int, publicKey []byte) {
+	if index < len(s.Cache) {
+		s.Cache[index].once.Do(func() { copy(s.Cache[index].point[:], publicKey) })
 	}
 }
 

@@ -1,13 +1,20 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/server/apihandler"
 )
 
 // importService implements dilmunv1connect.ImportServiceHandler.
@@ -42,4 +49,47 @@ func (s *Server) serveReservation(ctx context.Context, request *auth.Request, at
 		return nil, err
 	}
 	return apiwire.EncodeRelease(s.config.Node, release), nil
+}
+
+// CreateImports admits each creation by itself, and so charges it to its own credential.
+func (s importService) CreateImports(ctx context.Context, message *dilmunv1.CreateImportsRequest) (_ *dilmunv1.CreateImportsResponse, err error) {
+	start, creations := time.Now(), message.GetCreations()
+	defer func() {
+		err = s.recordOutcome(ctx, auth.CreateKey, start, apierror.SetOutcome(err, apierror.OutcomeUnknown))
+	}()
+	if len(creations) == 0 || len(creations) > apiwire.MaxImportCount || slices.ContainsFunc(creations, func(c *dilmunv1.CreateKeysRequest) bool { return c.GetImported() == nil }) {
+		return nil, apierror.New(apierror.InvalidArgument, "creations has %d elements, expected 1 to %d that each have the field imported", len(creations), apiwire.MaxImportCount)
+	}
+	requests := make([]*auth.Request, len(creations))
+	for i, creation := range creations {
+		if requests[i], err = s.beginRequest(ctx, auth.CreateKey, creation, start); err != nil {
+			return nil, err
+		}
+	}
+	results, errs := make([]*dilmunv1.CreateImportResult, len(requests)), make([]error, len(requests))
+	var running sync.WaitGroup
+	for i, request := range requests {
+		running.Go(func() { results[i], errs[i] = s.createImport(ctx, request) })
+	}
+	running.Wait()
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
+	}
+	digest, _ := apiwire.DigestImportResults(s.config.Backend.GetTopology().ClusterID, requests, results)
+	response := &dilmunv1.CreateImportsResponse{Results: results, Attestation: s.attestDigest(ctx, digest)}
+	return response, apihandler.AcquireResponseMemory(ctx, requests[0].CredentialID, responseCopyCount*proto.Size(response))
+}
+
+// createImport returns an error only if another attempt may give a result.
+func (s *Server) createImport(ctx context.Context, request *auth.Request) (*dilmunv1.CreateImportResult, error) {
+	response, err := s.placement.CreateKeys(ctx, request, true)
+	if err != nil && !apierror.IsRejected(err) && apiwire.DecodeError(err).Code.IsRetryable() {
+		return nil, err
+	}
+	failure := apiwire.EncodeSignResult(nil, err)
+	result := &dilmunv1.CreateImportResult{Group: response.GetGroup(), Error: failure.GetError(), ErrorMessage: failure.GetErrorMessage()}
+	if keys := response.GetKeys(); len(keys) > 0 {
+		result.Key = keys[0]
+	}
+	return result, nil
 }
