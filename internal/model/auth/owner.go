@@ -8,15 +8,15 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/sha256"
-	"math/big"
 
 	"filippo.io/edwards25519"
 	"filippo.io/nistec"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/p256"
 )
 
 const (
-	p256ScalarSize = 32
-	p256OwnerSize  = 1 + p256ScalarSize
+	p256OwnerSize = p256.PublicKeySize
 	// maxSignatureSize is the size of the longest P-256 signature in DER.
 	maxSignatureSize = 72
 	// maxAssertionSize bounds the signature of a passkey, and maxProofSize all NewOwnerSignatures together.
@@ -64,7 +64,7 @@ func (o Owner) Validate() error {
 	}
 	switch o.GetType() {
 	case OwnerPasskey:
-		passkey, err := o.DecodePasskey()
+		_, passkey, err := o.SplitPasskey()
 		return cmp.Or(err, passkey.validateNames())
 	case OwnerTypeSet:
 		set, err := o.DecodeSet()
@@ -77,7 +77,7 @@ func (o Owner) Validate() error {
 		}
 		return nil
 	case OwnerP256:
-		if _, err := o.parseP256(); err != nil {
+		if _, err := p256.ParsePublicKey(o); err != nil {
 			return newInvalidArgument("owner is not a valid compressed P-256 public key")
 		}
 		return nil
@@ -86,30 +86,18 @@ func (o Owner) Validate() error {
 	}
 }
 
-func (o Owner) parseP256() (*ecdsa.PublicKey, error) {
-	uncompressed, err := decompressP256(o)
-	if err != nil {
-		return nil, err
-	}
-	return ecdsa.ParseUncompressedPublicKey(elliptic.P256(), uncompressed)
-}
-
 // VerifySignature applies to an owner that is a public key. It accepts a P-256 signature
 // in DER, as OpenSSL and phone keystores make it, or as r || s, as WebCrypto does.
 func (o Owner) VerifySignature(statement, signature []byte) bool {
 	if len(o) == ed25519.PublicKeySize {
 		return ed25519.Verify(ed25519.PublicKey(o), statement, signature)
 	}
-	key, err := o.parseP256()
+	key, err := p256.ParsePublicKey(o)
 	if err != nil {
 		return false
 	}
 	digest := sha256.Sum256(statement)
-	if ecdsa.VerifyASN1(key, digest[:], signature) {
-		return true
-	}
-	return len(signature) == 2*p256ScalarSize &&
-		ecdsa.Verify(key, digest[:], new(big.Int).SetBytes(signature[:p256ScalarSize]), new(big.Int).SetBytes(signature[p256ScalarSize:]))
+	return key.VerifyASN1(digest, signature) || len(signature) == 2*p256.ScalarSize && key.Verify(digest, signature[:p256.ScalarSize], signature[p256.ScalarSize:])
 }
 
 // SignAsOwner sets OwnerSignature. Call it after Sign, because the statement

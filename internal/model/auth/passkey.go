@@ -3,6 +3,7 @@ package auth
 import (
 	"cmp"
 	"crypto/ecdsa"
+	"crypto/elliptic"
 	"encoding/base64"
 	"net/url"
 	"regexp"
@@ -11,6 +12,8 @@ import (
 	"strings"
 
 	"golang.org/x/net/publicsuffix"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/p256"
 )
 
 // maxPasskeySize lets an OwnerSet hold its greatest number of passkeys in MaxOwnerSize.
@@ -96,7 +99,7 @@ func (p Passkey) checkBrowserRules() error {
 func (o Owner) CheckPasskeys() error {
 	set, err := o.DecodeSet()
 	for _, signer := range set.ListSigners() {
-		if passkey, decodeErr := Owner(signer).DecodePasskey(); decodeErr == nil {
+		if _, passkey, decodeErr := Owner(signer).SplitPasskey(); decodeErr == nil {
 			err = cmp.Or(err, passkey.checkBrowserRules())
 		}
 	}
@@ -105,14 +108,22 @@ func (o Owner) CheckPasskeys() error {
 
 // DecodePasskey decodes an owner of the type OwnerPasskey. Validate checks its names.
 func (o Owner) DecodePasskey() (Passkey, error) {
+	publicKey, passkey, err := o.SplitPasskey()
+	if err == nil {
+		passkey.PublicKey, err = ecdsa.ParseUncompressedPublicKey(elliptic.P256(), publicKey.EncodeUncompressed())
+	}
+	return passkey, err
+}
+
+// SplitPasskey is DecodePasskey for a verifier. names lacks its PublicKey, which costs an inversion.
+func (o Owner) SplitPasskey() (publicKey *p256.PublicKey, names Passkey, err error) {
 	const namesOffset = 1 + p256OwnerSize
 	if o.GetType() != OwnerPasskey {
-		return Passkey{}, newInvalidArgument("owner has the type %q, expected %q", o.GetType(), OwnerPasskey)
+		return nil, names, newInvalidArgument("owner has the type %q, expected %q", o.GetType(), OwnerPasskey)
 	}
-	publicKey, err := o[1:namesOffset].parseP256()
-	if err != nil {
-		return Passkey{}, newInvalidArgument("the passkey does not start with a valid compressed P-256 public key")
+	if publicKey, err = p256.ParsePublicKey(o[1:namesOffset]); err != nil {
+		return nil, names, newInvalidArgument("the passkey does not start with a valid compressed P-256 public key")
 	}
-	relyingPartyID, origin, _ := strings.Cut(string(o[namesOffset:]), " ")
-	return Passkey{PublicKey: publicKey, RelyingPartyID: relyingPartyID, Origin: origin}, nil
+	names.RelyingPartyID, names.Origin, _ = strings.Cut(string(o[namesOffset:]), " ")
+	return publicKey, names, nil
 }

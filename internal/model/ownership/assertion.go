@@ -2,7 +2,6 @@ package ownership
 
 import (
 	"bytes"
-	"crypto/ecdsa"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
@@ -52,7 +51,7 @@ func (rules Rules) parseAssertion(assertion []byte) (*protocol.ParsedCredentialA
 // The log applies this function, so a change of what the library accepts is a change of the log's format.
 // testdata/verdicts.jsonl holds its verdicts in release 5de5922.
 func (rules Rules) verifyAssertion(owner auth.Owner, statement, assertion []byte) error {
-	passkey, err := owner.DecodePasskey()
+	publicKey, passkey, err := owner.SplitPasskey()
 	if err != nil {
 		return err
 	}
@@ -77,7 +76,7 @@ func (rules Rules) verifyAssertion(owner auth.Owner, statement, assertion []byte
 	raw := &parsed.Raw.AssertionResponse
 	clientDataHash := sha256.Sum256(raw.ClientDataJSON)
 	digest := sha256.Sum256(slices.Concat(raw.AuthenticatorData, clientDataHash[:]))
-	if !ecdsa.VerifyASN1(passkey.PublicKey, digest[:], raw.Signature) {
+	if !publicKey.VerifyASN1(digest, raw.Signature) {
 		return errors.New("the assertion signature is invalid: another passkey made it, or its data was changed")
 	}
 	return nil
