@@ -2,10 +2,11 @@
 //
 // By default the heap doubles, because the cost of a collection grows with the live objects. An array without pointers costs
 // a collection nothing, so it needs no such headroom (journal/packed-tables.md). And the small heap of a busy process
-// needs more, or it is collected many times per second (journal/request-path.md).
+// needs more, or collections take a tenth of its CPU time (journal/request-path.md).
 package gcpacer
 
 import (
+	"math"
 	"math/bits"
 	"os"
 	"runtime"
@@ -17,16 +18,16 @@ import (
 const (
 	// minHeadroom is the live size in bytes up to which a heap may at least double.
 	minHeadroom = 96 << 20
-	// A process gets the headroom that it allocates in about one second, up to maxBusyHeadroom bytes.
-	maxBusyHeadroom = 32 << 20
+	// A process gets headroom for its garbage of about the last busyTime, up to maxBusyHeadroom bytes.
+	busyTime, maxBusyHeadroom = 8 * time.Second, 48 << 20
 	// minLiveSize is the heap size to which the runtime applies GOGC if less is live.
 	minLiveSize = 4 << 20
 )
 
 // computePercent returns the value of GOGC for a heap with liveSize bytes, of which a collection reads scannedSize.
-func computePercent(liveSize, scannedSize, allocatedBytesPerSecond uint64) int {
+func computePercent(liveSize, scannedSize, recentSize uint64) int {
 	// Powers of 2 make the result change rarely.
-	busyPercent := 100 << bits.Len64(min(allocatedBytesPerSecond, maxBusyHeadroom)/max(liveSize, minLiveSize)) / 2
+	busyPercent := 100 << bits.Len64(min(recentSize, maxBusyHeadroom)/max(liveSize, minLiveSize)) / 2
 	if busyPercent > 100 {
 		return busyPercent
 	}
@@ -35,15 +36,17 @@ func computePercent(liveSize, scannedSize, allocatedBytesPerSecond uint64) int {
 
 // cycle describes the end of a collection.
 type cycle struct {
-	time          time.Time
-	allocatedSize uint64
-	percent       int
+	time                    time.Time
+	liveSize, allocatedSize uint64
+	// recentSize is the sum of the garbage, with an exponential decay.
+	recentSize uint64
+	percent    int
 }
 
 // Start sets GOGC after each collection, for the rest of the process's life. It does nothing if the environment sets GOGC.
 func Start() {
 	if os.Getenv("GOGC") == "" {
-		awaitCollection(cycle{percent: 100})
+		awaitCollection(cycle{time: time.Now(), percent: 100})
 	}
 }
 
@@ -55,10 +58,13 @@ func awaitCollection(previous cycle) {
 func updatePercent(previous cycle) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
-	current := cycle{time: time.Now(), allocatedSize: samples[2].Value.Uint64()}
-	// The lower bound makes the headroom grow in steps, so that a short burst, such as the start, takes little memory.
-	bytesPerSecond := float64(current.allocatedSize-previous.allocatedSize) / max(current.time.Sub(previous.time).Seconds(), 0.5)
-	current.percent = computePercent(samples[0].Value.Uint64(), samples[1].Value.Uint64(), uint64(bytesPerSecond))
+	current := cycle{time: time.Now(), liveSize: samples[0].Value.Uint64(), allocatedSize: samples[2].Value.Uint64()}
+	age := max(current.time.Sub(previous.time), 1).Seconds() / busyTime.Seconds()
+	growth := max(current.liveSize, previous.liveSize) - previous.liveSize
+	garbageSize := max(current.allocatedSize-previous.allocatedSize, growth) - growth
+	// The new garbage counts as evenly spread over its time.
+	current.recentSize = uint64(float64(previous.recentSize)*math.Exp(-age) - float64(garbageSize)*math.Expm1(-age)/age)
+	current.percent = computePercent(current.liveSize, samples[1].Value.Uint64(), current.recentSize)
 	// The call stops all goroutines.
 	if current.percent != previous.percent {
 		debug.SetGCPercent(current.percent)

@@ -17,7 +17,7 @@ func TestOnlyObjectsWithPointersGetHeadroom(t *testing.T) {
 	require.Equal(t, 1, computePercent(1000*minHeadroom, 0, 0))
 }
 
-func TestSmallHeapGetsHeadroomForItsAllocationRate(t *testing.T) {
+func TestSmallHeapGetsHeadroomForItsRecentGarbage(t *testing.T) {
 	require.Equal(t, 100, computePercent(minLiveSize, 0, minLiveSize))
 	require.Equal(t, 400, computePercent(1, 0, 5*minLiveSize))
 	require.Equal(t, 200, computePercent(maxBusyHeadroom/2, 0, 100*maxBusyHeadroom))
