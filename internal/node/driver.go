@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
+	"github.com/dilmun-keyvault/dilmun/internal/base/wakeup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
@@ -101,6 +102,7 @@ func newDriver(self seat.Index, openPlane func() (controlPlane, error), observeM
 func (d *driver) tryOpenPlane() error {
 	d.loop = eventloop.New(eventloop.Config{
 		GetUptime: systemClock{}.GetUptime, OpenMember: d.openMember, OnFailure: d.handleFailure, ReopenInterval: d.reopenInterval,
+		ExtendInterval: wakeup.ExtendInterval,
 	})
 	return d.loop.OpenMember()
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/gcpacer"
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/base/release"
+	"github.com/dilmun-keyvault/dilmun/internal/base/wakeup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
@@ -136,6 +137,7 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 		return nil, err
 	}
 	n.topology.Store(initialTopology)
+	wakeup.SetGroup(fmt.Sprint(initialTopology.ClusterID, n.group))
 	if n.identity, err = pki.LoadIdentity(config.TLS, config.Node); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
+	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
+	"github.com/dilmun-keyvault/dilmun/internal/base/wakeup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
@@ -50,12 +52,7 @@ func (n *node) watchFiles(ctx context.Context) {
 		{paths: []string{n.config.TLS.CertificateFile, n.config.TLS.KeyFile}, reload: n.reloadCertificate},
 		{paths: []string{n.config.TopologyFile}, reload: n.reloadTopology},
 	}
-	for ticks := time.Tick(watchInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	for wait.Sleep(ctx, wakeup.ExtendInterval(watchInterval)) == nil {
 		for _, watcher := range watchers {
 			if err := watcher.pollFiles(ctx); err != nil && ctx.Err() == nil {
 				n.logger.Warn("cannot reload a file; its previous content stays in use", "error", err)

@@ -29,6 +29,8 @@ type Config struct {
 	// OnFailure receives each error of OpenMember and Flush, and closes whatever is open.
 	OnFailure      func(error)
 	ReopenInterval time.Duration
+	// ExtendInterval, unless it is nil, may postpone the tick of an idle member slightly.
+	ExtendInterval func(time.Duration) time.Duration
 }
 
 // Loop drives one member from one goroutine.
@@ -80,8 +82,12 @@ func (l *Loop) RunIteration() (deadline time.Duration) {
 }
 
 func (l *Loop) recordTick() {
+	interval := member.IdleTickInterval
+	if l.config.ExtendInterval != nil {
+		interval = l.config.ExtendInterval(interval)
+	}
 	l.tickedAt = l.config.GetUptime()
-	l.tickAt = l.tickedAt + member.IdleTickInterval
+	l.tickAt = l.tickedAt + interval
 }
 
 func (l *Loop) handleFailure(err error) {

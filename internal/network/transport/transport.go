@@ -22,6 +22,8 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
+	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
+	"github.com/dilmun-keyvault/dilmun/internal/base/wakeup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
@@ -230,14 +232,7 @@ func (t *Transport) getPublicKeys() []roster.Key {
 }
 
 func (t *Transport) runTicker() {
-	ticker := time.NewTicker(t.config.TickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-ticker.C:
-			t.visitLinks((*link).checkConnections)
-		}
+	for wait.Sleep(t.ctx, wakeup.ExtendInterval(t.config.TickInterval)) == nil {
+		t.visitLinks((*link).checkConnections)
 	}
 }

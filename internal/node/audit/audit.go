@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/wakeup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
@@ -35,9 +36,7 @@ const (
 	defaultMaxChangeFileCount = 64
 	maxQueuedRecords          = 16384
 	// maxTextSize bounds the fields that an unauthenticated request chooses.
-	maxTextSize = 256
-	// flushDelay collects records, so that a record costs no wake-up and no system call.
-	flushDelay       = 250 * time.Millisecond
+	maxTextSize      = 256
 	errorLogInterval = time.Minute
 )
 
@@ -141,7 +140,8 @@ func (l *Log) scheduleFlush() {
 		return
 	}
 	l.isFlushScheduled = true
-	time.AfterFunc(flushDelay, func() {
+	// The delay collects records, so that a record costs no wake-up and no system call.
+	time.AfterFunc(wakeup.GetDelay(), func() {
 		l.Flush()
 		l.queueMutex.Lock()
 		defer l.queueMutex.Unlock()
