@@ -61,6 +61,7 @@ type node struct {
 	witness   startup.Witness
 	ring      *keyring.Ring
 	transport *transport.Transport
+	writes    transport.WriteBatch
 	signing   *signing.Service
 	direct    *directserver.Server
 	driver    *driver
@@ -161,11 +162,11 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 	n.transport = transport.New(transport.Config{
 		Scope: roster.Scope{ClusterID: initialTopology.ClusterID, Group: n.group}, Seat: n.seat,
 		Identity: n.identity, Listener: peerListener, Dialer: n.dialer,
-		IsAuthorized: n.ring.IsPeerAuthorized, Receive: n.dispatchMessage, Logger: logger,
+		IsAuthorized: n.ring.IsPeerAuthorized, Receive: n.dispatchMessage, Logger: logger, Batch: &n.writes,
 	})
 	n.signing = n.newSigningService()
 	n.direct = directserver.New(directserver.Config{
-		Node: config.Node, GetTopology: n.topology.Load, Signer: n.signing.Signer, Registerer: n.registry,
+		Node: config.Node, GetTopology: n.topology.Load, Signer: n.signing.Signer, Registerer: n.registry, Batch: &n.writes,
 		GetResponsivePeers: func() seat.Set { return n.transport.GetResponsivePeers(transport.Signing) },
 	})
 	n.registerMetrics()
@@ -176,7 +177,7 @@ func (n *node) newSigningService() *signing.Service {
 	config := signing.Config{
 		Seat: n.seat, Ring: n.ring, Logger: n.logger, Registerer: n.registry,
 		GetTopology: func() *topology.Topology { return n.topology.Load().Topology },
-		Send:        n.sendSigningPayload,
+		Send:        n.sendSigningPayload, Writes: &n.writes,
 	}
 	if settings := n.config.Audit; !settings.Disabled {
 		n.audit = audit.Open(audit.Config{

@@ -36,6 +36,8 @@ type Config struct {
 	Audit func(AuditRecord)
 	// Scheduler defaults to the system clock and one worker per CPU.
 	Scheduler scheduler.Scheduler
+	// Writes, unless it is nil, lets the default Scheduler join the writes of consecutive tasks.
+	Writes scheduler.WriteBatch
 }
 
 // These types of the roles appear in the interface of a Service.

@@ -39,6 +39,7 @@ func New(config Config, registerProtocols ...func(*signer.Signer)) *Service {
 	s := &Service{config: config, results: newResultMetrics(config.Registerer), drainTasks: func() {}}
 	if config.Scheduler == nil {
 		workers := scheduler.StartWorkerPool()
+		workers.Writes = config.Writes
 		config.Scheduler, s.drainTasks = workers, workers.StopWorkers
 	}
 	s.Coordinator = coordinator.NewForMember(coordinator.Config{

@@ -21,6 +21,7 @@ type link struct {
 	transport  *Transport
 	peer       seat.Index
 	channel    Channel
+	batch      *WriteBatch
 	wakeDialer chan struct{}
 	// hasDialed is closed when the first dial has ended, or none is needed.
 	hasDialed chan struct{}
@@ -70,7 +71,7 @@ func (l *link) sendPayload(payload []byte) bool {
 	}
 	l.mutex.Unlock()
 	for _, c := range targets {
-		c.socket.flush()
+		l.batch.flushSocket(c.socket)
 	}
 	return isQueued
 }

@@ -44,7 +44,9 @@ type socket struct {
 	// startTime precedes the TLS handshake.
 	startTime time.Time
 	// beforeRead, unless it is nil, is called when the reader has consumed all received data.
-	beforeRead func()
+	beforeRead func(mayBlock bool)
+	// reading belongs to the reader, and writing to the one goroutine that writes to the kernel.
+	reading, writing transfer
 
 	mutex       sync.Mutex
 	isBuffering bool
@@ -57,6 +59,15 @@ type socket struct {
 	unsentSize int
 }
 
+// transfer holds the arguments and results of a system call, because a closure for syscall.RawConn would be allocated each time.
+type transfer struct {
+	buffer   []byte
+	mayBlock bool
+	size     int
+	err      error
+	callback func(descriptor uintptr) (isDone bool)
+}
+
 func newSocket(conn net.Conn) (*socket, error) {
 	syscallConn, ok := conn.(syscall.Conn)
 	if !ok {
@@ -66,7 +77,9 @@ func newSocket(conn net.Conn) (*socket, error) {
 	if err == nil {
 		err = raw.Control(func(descriptor uintptr) { replaceBBR(int(descriptor), maxBBRRoundTrip) })
 	}
-	return &socket{Conn: conn, raw: raw, limited: connlimit.FindConn(conn), startTime: time.Now()}, err
+	s := &socket{Conn: conn, raw: raw, limited: connlimit.FindConn(conn), startTime: time.Now()}
+	s.reading.callback, s.writing.callback = s.tryRead, s.tryWrite
+	return s, err
 }
 
 // NetConn returns the TCP connection.
@@ -89,15 +102,12 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	if s.beforeRead != nil {
-		s.beforeRead()
-	}
 	processors.ObserveLoad()
-	read := s.readNonBlocking
-	if s.limited.IsLimited() {
-		read = s.limited.Read
+	// After a read that has filled its buffer, the kernel probably has more.
+	size, err := s.readOnce(buffer, s.beforeRead == nil || s.backlogTime.Load() == nil || s.limited.IsLimited())
+	if err == syscall.EAGAIN { //nolint:errorlint // See tryRead.
+		size, err = s.readOnce(buffer, true)
 	}
-	size, err := read(buffer)
 	if size > 0 {
 		s.hasRead.Store(true)
 		s.readUptime.Store(int64(time.Since(processStartTime)))
@@ -123,28 +133,37 @@ func GetBacklogAge(conn net.Conn) time.Duration {
 	return 0
 }
 
-func (s *socket) readNonBlocking(buffer []byte) (int, error) {
-	var size int
-	var readError error
-	err := s.raw.Read(func(descriptor uintptr) bool {
-		for {
-			size, readError = readDescriptor(descriptor, buffer[:min(len(buffer), maxTransferSize)])
-			if readError != syscall.EINTR { //nolint:errorlint // The error is never wrapped, and errors.Is takes a microsecond with cold caches.
-				isDrained := readError == syscall.EAGAIN //nolint:errorlint
-				if isDrained {
-					s.backlogTime.Store(nil)
-				}
-				return !isDrained
-			}
-		}
-	})
-	if err = cmp.Or(err, readError); err != nil {
+// readOnce returns syscall.EAGAIN only if mayBlock is false.
+func (s *socket) readOnce(buffer []byte, mayBlock bool) (int, error) {
+	if s.beforeRead != nil {
+		s.beforeRead(mayBlock)
+	}
+	if s.limited.IsLimited() {
+		return s.limited.Read(buffer)
+	}
+	r := &s.reading
+	r.buffer, r.mayBlock = buffer[:min(len(buffer), maxTransferSize)], mayBlock
+	err := s.raw.Read(r.callback)
+	r.buffer = nil
+	if err = cmp.Or(err, r.err); err != nil {
 		return 0, err
 	}
-	if size == 0 {
+	if r.size == 0 {
 		return 0, io.EOF
 	}
-	return size, nil
+	return r.size, nil
+}
+
+func (s *socket) tryRead(descriptor uintptr) (isDone bool) {
+	r := &s.reading
+	for r.err = syscall.EINTR; r.err == syscall.EINTR; { //nolint:errorlint // The error is never wrapped, and errors.Is takes a microsecond with cold caches.
+		r.size, r.err = readDescriptor(descriptor, r.buffer)
+	}
+	if r.err != syscall.EAGAIN { //nolint:errorlint
+		return true
+	}
+	s.backlogTime.Store(nil)
+	return !r.mayBlock
 }
 
 // Write implements net.Conn.
@@ -178,12 +197,16 @@ func (s *socket) writeBlocking(data []byte) (int, error) {
 
 // writeNonBlocking makes one system call. After an error, a blocking write repeats the call and reports it.
 func (s *socket) writeNonBlocking(data []byte) (writtenSize int) {
-	_ = s.raw.Write(func(descriptor uintptr) bool {
-		size, _ := writeDescriptor(descriptor, data[:min(len(data), maxTransferSize)])
-		writtenSize = max(size, 0)
-		return true
-	})
-	return writtenSize
+	w := &s.writing
+	w.buffer, w.size = data[:min(len(data), maxTransferSize)], 0
+	_ = s.raw.Write(w.callback)
+	w.buffer = nil
+	return max(w.size, 0)
+}
+
+func (s *socket) tryWrite(descriptor uintptr) (isDone bool) {
+	s.writing.size, _ = writeDescriptor(descriptor, s.writing.buffer)
+	return true
 }
 
 // SetWriteDeadline does nothing after startBuffering. tls.Conn.CloseWrite sets a

@@ -23,6 +23,7 @@ type Stream struct {
 	reader        frameReader
 	maxUnsentSize int
 	holdCount     atomic.Int32
+	batch         *WriteBatch
 
 	writeMutex   sync.Mutex
 	writer       frameWriter
@@ -91,8 +92,11 @@ func (s *Stream) GetStartTime() time.Time { return s.socket.startTime }
 func (s *Stream) Receive(maxSize int) ([]byte, error) { return s.reader.readFrame(maxSize) }
 
 // SetBeforeRead makes Receive call task whenever it has consumed all that it
-// has read from the kernel. Only the reading goroutine may call it.
-func (s *Stream) SetBeforeRead(task func()) { s.socket.beforeRead = task }
+// has read from the kernel. mayBlock is false if the next read does not wait for data. Only the reading goroutine may call it.
+func (s *Stream) SetBeforeRead(task func(mayBlock bool)) { s.socket.beforeRead = task }
+
+// JoinBatch must precede concurrent calls of Send.
+func (s *Stream) JoinBatch(batch *WriteBatch) { s.batch = batch }
 
 // WatchDelivery is tcpdial.Conn.WatchDelivery for a dialed stream.
 func (s *Stream) WatchDelivery() { s.socket.watchDelivery() }
@@ -121,7 +125,7 @@ func (s *Stream) sendFrame(getPayload func() []byte) bool {
 	isQueued := s.socket.getUnsentSize() < s.maxUnsentSize && s.writer.writeFrame(getPayload()) == nil
 	s.writeMutex.Unlock()
 	if s.holdCount.Load() == 0 {
-		s.socket.flush()
+		s.batch.flushSocket(s.socket)
 	}
 	return isQueued
 }
@@ -136,5 +140,8 @@ func (s *Stream) ReleaseWrites() {
 	s.socket.flush()
 }
 
-// Close ends Receive and discards what the kernel has not accepted.
-func (s *Stream) Close() { s.socket.Close() }
+// Close ends Receive, and discards what the kernel does not accept at once.
+func (s *Stream) Close() {
+	s.socket.flush()
+	s.socket.Close()
+}

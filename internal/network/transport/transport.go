@@ -80,6 +80,8 @@ type Config struct {
 	// Receive runs on the goroutine that reads the connection. It may call Send.
 	Receive func(Message)
 	Logger  *slog.Logger
+	// Batch, unless it is nil, applies to every channel but Control.
+	Batch *WriteBatch
 	// TickInterval is the period of heartbeats; 0 selects DefaultTickInterval.
 	TickInterval time.Duration
 }
@@ -122,6 +124,9 @@ func New(config Config) *Transport {
 	for peer := range seat.Full.Without(config.Seat).All() {
 		for channel := range ChannelCount {
 			t.links[peer][channel] = &link{transport: t, peer: peer, channel: channel, wakeDialer: make(chan struct{}, 1), hasDialed: make(chan struct{})}
+			if channel != Control {
+				t.links[peer][channel].batch = config.Batch
+			}
 		}
 	}
 	return t

@@ -48,10 +48,18 @@ const (
 	maxBackgroundWait = 100 * time.Millisecond
 )
 
+// WriteBatch is transport.WriteBatch.
+type WriteBatch interface {
+	HoldWrites()
+	ReleaseWrites()
+}
+
 // WorkerPool is the default Scheduler. A fixed number of workers keeps signing in FIFO order and leaves the runtime's queues
 // short for the network readers. Background tasks leave one CPU free, because the runtime polls the network only when a CPU is idle, or every 10 ms.
 type WorkerPool struct {
 	System
+	// Writes may be set before the first task.
+	Writes                 WriteBatch
 	tasks, backgroundTasks chan func()
 	stopped                chan struct{}
 	workers                sync.WaitGroup
@@ -80,11 +88,22 @@ func (p *WorkerPool) runTask(task func()) {
 	p.addWorkers()
 }
 
+// runBatchedTask holds the writes of a task of Submit while others wait. The worker that runs the last one releases them.
+func (p *WorkerPool) runBatchedTask(task func()) {
+	if p.Writes != nil && len(p.tasks) > 0 {
+		p.Writes.HoldWrites()
+	}
+	p.runTask(task)
+	if p.Writes != nil && len(p.tasks) == 0 {
+		p.Writes.ReleaseWrites()
+	}
+}
+
 func (p *WorkerPool) runWorker() {
 	for {
 		select {
 		case task := <-p.tasks:
-			p.runTask(task)
+			p.runBatchedTask(task)
 		case <-p.stopped:
 			return
 		}
@@ -113,7 +132,7 @@ func (p *WorkerPool) runBackgroundWorker() {
 func (p *WorkerPool) runQueuedTask() bool {
 	select {
 	case task := <-p.tasks:
-		p.runTask(task)
+		p.runBatchedTask(task)
 		return true
 	default:
 		return false
@@ -123,7 +142,9 @@ func (p *WorkerPool) runQueuedTask() bool {
 // StopWorkers runs the queued tasks, which erase the secrets of their sessions.
 func (p *WorkerPool) StopWorkers() {
 	close(p.stopped)
-	p.workers.Wait()
+	if p.workers.Wait(); p.Writes != nil {
+		p.Writes.ReleaseWrites()
+	}
 	for len(p.tasks)+len(p.backgroundTasks) > 0 {
 		select {
 		case task := <-p.tasks:

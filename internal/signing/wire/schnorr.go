@@ -18,6 +18,8 @@ const (
 	// NonceWindow bounds a signer's secret nonces per coordinator: issuing a nonce
 	// erases the one whose ID is lower by NonceWindow.
 	NonceWindow = 1024
+	// NonceBatchHeaderSize precedes the commitments of an offer.
+	NonceBatchHeaderSize = 32
 )
 
 // NonceBatch carries commitments with consecutive IDs. An empty one announces
@@ -28,8 +30,11 @@ type NonceBatch struct {
 }
 
 // Encode returns the payload of an offer.
-func (b *NonceBatch) Encode() []byte {
-	return append(AppendUint64s(make([]byte, 0, 32+len(b.Commitments)), b.BootID, b.ActiveGeneration, b.Generation, b.FirstID), b.Commitments...)
+func (b *NonceBatch) Encode() []byte { return b.AppendEncoding(nil) }
+
+// AppendEncoding appends the payload of an offer to data.
+func (b *NonceBatch) AppendEncoding(data []byte) []byte {
+	return append(AppendUint64s(data, b.BootID, b.ActiveGeneration, b.Generation, b.FirstID), b.Commitments...)
 }
 
 // Decode reports whether payload is well formed. It does not decode the commitments.

@@ -47,7 +47,8 @@ type Config struct {
 	// GetTopology returns the newest topology without blocking.
 	GetTopology func() *topology.Signed
 	Signer      *signer.Signer
-	// GetResponsivePeers and Registerer may be nil.
+	// Batch, GetResponsivePeers and Registerer may be nil.
+	Batch              *transport.WriteBatch
 	GetResponsivePeers func() seat.Set
 	Registerer         prometheus.Registerer
 }
@@ -103,6 +104,7 @@ func (s *Server) RegisterProtocol(ctx context.Context, httpServer *http.Server, 
 			if stream, err := transport.AcceptStream(conn, maxServerUnsentSize); err == nil {
 				defer context.AfterFunc(ctx, stream.Close)()
 				defer stream.Close()
+				stream.JoinBatch(s.config.Batch)
 				s.serveStream(stream, chargeRateLimit)
 			}
 		},
@@ -302,8 +304,10 @@ func (s *Server) receiveFrames(c *serverConnection, client *signer.Client) {
 			c.ReleaseWrites()
 		}
 	}
-	c.SetBeforeRead(func() {
-		releaseReplies()
+	c.SetBeforeRead(func(mayBlock bool) {
+		if mayBlock {
+			releaseReplies()
+		}
 		s.config.Signer.RestoreStocks()
 	})
 	for {

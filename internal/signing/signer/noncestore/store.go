@@ -193,6 +193,7 @@ func (n *Store) issueNonces(coordinator signer.CoordinatorID, generation uint64,
 		n.eraseNonces(w, func(id uint64, _ issuedNonce) bool { return id+minNonceWindow < batch.FirstID })
 	}
 	n.issuedCount += len(nonces)
+	payload := batch.AppendEncoding(make([]byte, 0, wire.NonceBatchHeaderSize+len(nonces)*frost.CommitmentSize))
 	for _, nonce := range nonces {
 		w.lastID++
 		w.nonces[w.lastID] = nonce.issuedNonce
@@ -201,9 +202,9 @@ func (n *Store) issueNonces(coordinator signer.CoordinatorID, generation uint64,
 			delete(w.nonces, w.lastID-wire.NonceWindow)
 			n.issuedCount--
 		}
-		batch.Commitments = append(batch.Commitments, nonce.commitment...)
+		payload = append(payload, nonce.commitment...)
 	}
-	return batch.Encode()
+	return payload
 }
 
 // IssueFromStock returns a batch with one nonce of the active generation.
