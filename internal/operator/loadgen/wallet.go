@@ -82,11 +82,11 @@ func (w wallet) deriveOwner() crypto.Signer {
 	if w.Owner == OwnerP256 {
 		return key
 	}
-	return newPasskeySigner(key)
+	return NewPasskeySigner(key)
 }
 
-// newPasskeySigner returns a software authenticator, whose assertions have the size of a browser's.
-func newPasskeySigner(key *ecdsa.PrivateKey) client.PasskeySigner {
+// NewPasskeySigner returns a software authenticator, whose assertions have the size of a browser's.
+func NewPasskeySigner(key *ecdsa.PrivateKey) client.PasskeySigner {
 	const relyingPartyID, origin, presentAndVerified = "example.com", "https://wallet.example.com", 0x05
 	return client.PasskeySigner{
 		Passkey: client.Passkey{PublicKey: &key.PublicKey, RelyingPartyID: relyingPartyID, Origin: origin},
