@@ -340,6 +340,8 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 			}
 		}
 	default:
+		// The members that have answered may be stale, and confirm this error later.
+		e.settled = nil
 		missingCount := seat.Threshold - e.countFailures(failure.Code)
 		if missingCount <= 0 || e.OnlyNode != nil {
 			return false, failure
