@@ -171,7 +171,7 @@ func (m *Member) listRecoveryAlerts() (alerts []Alert) {
 	a := &m.state.Abandonment
 	raise(m.isLogHalted(), AlertLogHalted, "a quorum votes, but has certified no entry after index %d", m.halt.certifiedIndex)
 	raise(m.state.PostponedErasureCount > 0, AlertErasurePostponed,
-		"the shares of %d deleted keys or abandoned import slots stay, because fewer than 5 members report, or a lost branch of the log may use their slots", m.state.PostponedErasureCount)
+		"the shares of %d deleted keys stay, because fewer than 5 members report, or a lost branch of the log may use their slots", m.state.PostponedErasureCount)
 	raise(m.topology.Groups[m.config.Group].IsSigningHeld, AlertSigningHeld, "the group was recovered from its snapshots, and signs nothing until an order resumes signing")
 	raise(len(a.Suspended) > 0, AlertDelaysSuspended, "%d deletions and owner recoveries are suspended until nodes %v return", len(a.Suspended), m.listNodes(a.Awaited))
 	var ids []string
