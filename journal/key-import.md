@@ -35,12 +35,22 @@ These inputs are refused because they are ambiguous: 32 bytes of Base58, which a
 
 ## Rate
 
-The goal of 2,000 keys/s is missed. `scripts/benchmark/import.sh` ran 3 times each on a shared machine of 32 cores, which also ran the importer:
+The goal is 2,000 keys/s for `scripts/benchmark/import.sh 100000 28 kills`. The builds alternated on an idle machine of 32 cores with ext4, which also ran the importer:
 
-| keys, nodes | imported per second | repeated per second | nodes' CPU per key |
-| --- | --- | --- | --- |
-| 30,000 on 7 | 795 to 984 | 4,400 to 5,300 | 9.1 to 9.9 ms |
-| 100,000 on 28, with two members killed | 1,335 and 1,370; one run exceeded its 110 s | 4,700 and 5,400 | |
+| build | imported per second | repeated per second |
+| --- | --- | --- |
+| 4b0bb5a8, one call per key | 1,507, 1,741, 1,946 | 5,182, 6,181, 6,526 |
+| ad6e2343, 64 keys per call | 2,822, 3,317, 3,363 | 14,900, 20,631, 19,569 |
 
-A race in the script killed the importer at its start in those runs. The profile is flat: each key is one request, with its own entry, proof and attestations.
-The next step is one request for a reservation's whole batch, which needs one route for many labels.
+On a shared machine the first had reached 800 to 1,370 per second. Its profile was flat, at 16 ms of the nodes' CPU time per key with 28 nodes on 8 cores.
+
+| option | result |
+| --- | --- |
+| 512 calls per group in flight instead of 128, with [cheaper verification](sign-up-cost.md) | Failed: 24 saturated cores gave about 2,100/s between the kills, at 11 ms per key. Calls took over 300 ms, so the SDK asked further members. |
+| **`CreateImports`: 64 ordinary requests in one call, with one attestation** | Built: 6.7 ms on those 8 cores. The log's rules, routes and rate limits do not change. |
+| One request, and so one credential signature, per batch | Not built. It needs a second rule in the log beside that for labels of other homes, and that signature is now 4% of the time. |
+| A batch of 1,024 keys per group, not in all | Built with the second row. A reservation had covered 128 keys. |
+
+A failed call is repeated in halves, so that a key whose route is down delays no other creation. What remains is key generation (15%), the proofs (6%), the log's and snapshots' files (20%) and the runtime.
+
+`OpenMasks` tries each set of 4 releases, so a corrupt member can spoil a reservation only by withholding its attestation.

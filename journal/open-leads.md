@@ -49,13 +49,12 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 
 - The script of a lossy minority refused none of 5,400 requests on idle cores, and 13 and 21 of 2,700 on busy ones. In one of those the 4 clean members were in two epochs. There was no control.
 - A group of 2.5 million wallets had 51 steps of the control plane above 100 ms on a busy machine, and one of 250,000 had 20.
+- Bulk creation collapsed with 63 nodes on 4 cores, and with 280 on 18, once the spare keys had run out. Batches passed from group to group, their calls and handshakes took the CPU time, and key generation timed out.
 - 128 concurrent `RefreshKey` calls can time out.
-- After a `fleet recover`, `erasure_postponed` counted 2,876 deleted keys although none was deleted. They are probably abandoned import slots.
 - Two load scenarios miss on other seeds: a slow group's surge with 20 clients in 1 of 16, and 3 signers that alter psi in 1 of 30.
 - Since 3d4f44d2 a coordinator probes more often. That may be why the busy key's p99.9 rose from 216 to 447 ms, and part of the CPU time that a signature has gained without AVX-512.
 - A profile of BIP-340 without AVX-512, beside 9fe3d9d at the same time, had 5% more samples and no single cause: the audit log, `authorizeKey` and the control plane each took under 1% more.
 - The lanes' generator can emit a product and a sum in place of each fused multiply-add, which removed the register spills in a trial. Each product then adds one rounding to its column's error bound. Nobody has timed it.
-- The duplicate-label check of an import file ignores the sole namespace of its credential. `audit query` without `--key` reports no group whose files are all missing.
 
 A model's review found these by reading:
 
@@ -64,7 +63,6 @@ A model's review found these by reading:
 - One credential can take all spare tickets, and idle clients' nonces can keep `issuedCount` above its limit.
 - A restart drops the spooled audit lines of seat orders, and only their net effect is recorded.
 - `fleet submit` of a stale `restore-keys` proposal succeeds without restoring, which the repeated command detects.
-- An import's `OpenMasks` tries only one set of 4 members.
 - An aborted response that is still being encoded after 2 s closes a shared connection.
 - `overload-cells.sh` isolates nodes without a network namespace of its own.
 
