@@ -149,8 +149,7 @@ func (s *State) prepareTopology(command *Command) (func(), error) {
 
 // setTopology takes the parsed TopologyDocument.
 func (s *State) setTopology(signed *topology.Signed) {
-	s.topology, s.loggedCache = signed.Clone(), documentCache{s.TopologyDocument, signed}
-	s.topology.RemoveCredentials(s.RevokedCredentials...)
+	s.topology, s.loggedCache = signed.WithoutCredentials(s.RevokedCredentials...), documentCache{s.TopologyDocument, signed}
 }
 
 // addReplacements is the compare-and-swap of each seat. It reads nothing but members, so it runs even if prepareTopology refuses the command.

@@ -215,8 +215,14 @@ func (m *Member) replaceTopology(signed *topology.Signed) {
 	}
 	m.config.Logger.Info("adopted a topology", "version", m.topology.Version, "order_count", len(m.topology.Orders))
 	m.config.OnTopology(m.topology.Signed)
-	// Peers act on none of this member's messages until they have the document too.
-	m.multicastMessage(m.peers.getReachable(), &Message{Topology: m.topology.Document})
+	// Peers act on none of this member's messages until they have the document too. A leader passes it on.
+	receivers := m.peers.getReachable()
+	if m.replica != nil {
+		if leader, isKnown := m.log.GetLeader(); isKnown && receivers.Has(leader) {
+			receivers = seat.NewSet(leader)
+		}
+	}
+	m.multicastMessage(receivers, &Message{Topology: m.topology.Document})
 }
 
 // needsInstalledTopology reports whether a peer holds a topology that this member has refused, and accepts from its topology file.

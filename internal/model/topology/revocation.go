@@ -59,9 +59,18 @@ func (s *Signed) canApplyRevocation(order revocation) bool {
 
 func (s *Signed) removeRevoked(id string) {
 	s.revoked = append(s.revoked, *s.FindCredential(id))
-	s.Version, s.digest = s.Version+1, codec.ComputeDigest("revocation", s.digest, id)
-	s.RemoveCredentials(id)
+	s.Topology, s.digest = s.WithoutCredentials(id), codec.ComputeDigest("revocation", s.digest, id)
+	s.Version++
+	s.body = s.Topology
 	s.setID()
+}
+
+// WithoutCredentials returns a copy of t that shares its groups.
+func (t *Topology) WithoutCredentials(ids ...string) *Topology {
+	result := *t
+	result.Credentials = slices.Clone(t.Credentials)
+	result.RemoveCredentials(ids...)
+	return &result
 }
 
 // RemoveCredentials deletes the credentials with the given IDs from a draft.

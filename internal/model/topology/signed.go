@@ -221,7 +221,7 @@ func (s *Signed) loadBody() (operators OperatorSet, err error) {
 		}
 		lastBody.Store(body)
 	}
-	s.Topology, s.envelope.Topology = body.topology.Clone(), body.encoding
+	s.Topology, s.envelope.Topology = body.topology, body.encoding
 	return operators, nil
 }
 
