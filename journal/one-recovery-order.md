@@ -70,7 +70,11 @@ Of seeds 1 to 3,000 of `RunForkSeed` at 0ecdbd7, 5 never reached 7 current membe
 | 1328 | One seat refreshed on both branches, with a restore and an order between, and was restored again. Each branch kept 3 shares. | A limit. Holding each refresh of 4 until the abandoned members return would avoid it, and break P7 for 4 members. A second model could not refute that. |
 
 With the survey, 3 of 3,000 seeds failed: 282, 1250 and 2093, all like 1328. In the first two, a replacement seems to have caused the second branch's refresh. Postponing that early refresh would shorten the time at risk, and prolong the life of the abandoned shares.
-Seed 3094, of 200 more, ended with branches of 4 and 3. One of the 4 was restored and unproven, and the later files of the 3 blocked the order. Stopping the 3 should end that; it was not tried.
+Seed 3094, of 200 more, ended with branches of 4 and 3. One of the 4 was restored and unproven, and the later files of the 3 blocked the order. A member now ignores the disks of peers on another branch, which show no progress of its log.
+The share survey still protects the keys. `TestLaterFilesOfAnotherBranchBlockNoRecovery` has that sequence, which needs the abandoned branch to be the longer one.
+
+After the serialized orders, 999 of seeds 1 to 1,000 passed (`-fork`). In seed 744 each branch had 3 members beside a new machine. The planner refused because that had no shard files,
+but did not type this as a lack of shares, so the simulated operator never removed the other branch's logs. The status now names that step too.
 
 CI once saw an order without effect, 85 ms after a survivor's start. A survivor named its earlier checkpoint only once it had heard a peer without a log, and the planner took its silence to mean
 that the present one suffices. It now names it whenever it lacks a quorum. The simulator showed that omission; 28 more runs on real processes did not show the failure, so the cause is inferred.

@@ -53,9 +53,34 @@ The random test exempts a credential that only the root had when the root moved.
 | Two directories replaced the same two seats, and each won one. Both commands reported only the loss, and `node install` failed for the whole host. | The command lists the parts that hold. The host skips a staged node whose order is withdrawn, or whose serial another machine has taken. | An atomic order for several groups, which would need the root. |
 | The root moved to a rebuilt group, which has its group key's public half and no share. Each later order timed out with "repeat the command". | A receipt says that the share is missing. `move-root` refuses such a group, and a root that loses its shares later gets the true remedy. | A new group key, which changes a rule of the log. |
 
+## A restored directory
+
+| fault | fix | rejected, and why |
+| --- | --- | --- |
+| It learned a group's orders, but asked the former addresses, so `fleet recover` took the new machines for dead. | The survey repeats until the document is stable, and the client uses its orders. | |
+| While no node answered, `fleet renew` certified a machine that had been replaced. | A node gets a certificate only if it or 4 members of its group answer, with any certificate. So a node starts with an expired one. | Requiring 4 answers: 3 survivors with expired certificates could then take no order. |
+| `node install` failed for a whole host after another directory's forced replacement, which looks like a reversal. | A reversal needs two later serials. A node of which the manifest knows nothing fails alone. | A flag in the order, which those of earlier releases lack. |
+
+## The known issues of 9fe3d9d
+
+Rows 25, 31, 39, 40, 42 and 65 keep their tests, which must pass. The others have these:
+
+| row or bug | test |
+| --- | --- |
+| 4 | `TestDeletionBeforeARestoreErasesNoKeyOfTheOtherBranch`. A fork that no member sees is a known limit. |
+| 5, 6 | `TestKeyWhoseDeletionTheLostBranchCancelledIsNotDeleted`, `TestRestoreKeepsADeletionThatWasScheduledAfterTheFork` |
+| 7, 20 | `TestRestoreNamesEveryBatchOfACreationOfRelease51e2c67`, `TestRestoreReportsANameThatOneBranchPassedToAnotherGroup` |
+| 9 | [`TestWithdrawalLosesAgainstASignedReplacement`](bug-withdrawal-applies-replacement.md) |
+| 10, bug 1.10 | `TestRebootOfEveryMemberPostponesNoErasure`, `TestKeyDeletedUnderFormat1IsErasedAfterTheUpgrade` |
+| 30, bug 3.9 | `TestOrderForAMemberOfAnUnstartedGroupDelaysNoOther`, `TestOrdersNeedOnlyTheGroupsThatTheyConcern` |
+| 32, 33 | `TestLogDecidesBetweenTwoReplacements`, `TestLogOfItsGroupDecidesAReplacement` |
+| 34, 35 | `TestConcurrentAdmissionsConverge`, `TestChecksOfAnOrderFindARunningNode` |
+| 36, 37 | `TestLogEndsATieOfAnEarlierRelease`, `TestSecondMoveOfTheRootUnitesAHandoverAndItsRival` |
+| 38 | `TestRestoredDirectoryWithAFailedOrderReachesNodesOfANewCA` |
+| bug 1.9 | `TestRecoveryOrderEndsASplitCommit` |
+
 ## What remains
 
-- A conflict between groups has no metric, because no node knows of it. Only the commands show it.
 - The source for orders grew by about 1,600 lines, against a target of 2,000 fewer. Certification and the orders' merge rules outweigh the deleted resolutions. The manifest's bookkeeping of former machines (`follow.go`, `former.go`, `reversal.go`) and the parsers of earlier releases stay.
 - `scripts/benchmark/orders.sh` has run only on 21 nodes. Its defaults measure a lost region and a power cut on 280, and `orders.sh 1001 0` the time of an order on 1,001.
 - No order marks a shard as lost, so a group that lacks one stays `repairing`.
