@@ -164,6 +164,13 @@ func ParseWithoutOrders(data []byte, rootKey roster.Key) (*Signed, error) {
 	if err := json.Unmarshal(data, &s.envelope); err != nil {
 		return nil, fmt.Errorf("the topology is not valid JSON: %w", err)
 	}
+	expectedFormat := singleOperatorFormat
+	if len(s.envelope.Chain) > 0 {
+		expectedFormat = quorumFormat
+	}
+	if s.envelope.Format != expectedFormat {
+		return nil, fmt.Errorf("the topology has format %d, expected %d", s.envelope.Format, expectedFormat)
+	}
 	operators, err := s.loadBody()
 	if err != nil {
 		return nil, err
@@ -228,13 +235,6 @@ func (s *Signed) loadBody() (operators OperatorSet, err error) {
 // verifyEnvelope sets the digests, and returns the operators who signed the body.
 func (s *Signed) verifyEnvelope(bodyDigest [32]byte) (operators OperatorSet, err error) {
 	outer := &s.envelope
-	expectedFormat := singleOperatorFormat
-	if len(outer.Chain) > 0 {
-		expectedFormat = quorumFormat
-	}
-	if outer.Format != expectedFormat {
-		return operators, fmt.Errorf("the topology has format %d, expected %d", outer.Format, expectedFormat)
-	}
 	if s.digest = bodyDigest; outer.Format == singleOperatorFormat {
 		s.chainDigests = outer.Chain.listDigests(s.rootKey)
 		if !s.rootKey.Verify(s.digest, outer.Signature) {
