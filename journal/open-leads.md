@@ -4,7 +4,6 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 
 ## Possible wrong answers and false status
 
-- An import undid a later deletion of 6f5d503 in 3 of 3 runs, although the lost branch lasted under 2 minutes. That is a known issue, but the proof that should have applied failed for an unknown reason.
 - A wiped member that its peers had flagged as `expired` rejoined once without an order. A script for that case stayed expired.
 - With the new CLI on a group of 6f5d503, a replaced node stayed unreachable under the old binary, once.
 
@@ -30,7 +29,6 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - By reading, `socket-agent.ts` discards the bytes that arrive with the upgrade's answer, and `import-keys` writes no audit line for each key.
 - By reading, a firewall that passes HTTP and drops all direct handshakes without closing them makes all 7 members count as down, so the Go SDK asks none to sign.
 - The only member with all links did not become leader at a round trip of 700 ms, so its peer with one link stayed `member_omitted`. A follower with 35% packet loss caused 1 to 3 elections in 100 s.
-- By reading, the check of a replacement's roster can delay an order by 30 s.
 - One member at a round trip of 3 s coincided with continual changes of the leader.
 - After a second reboot of 4 members within 10 s, 35 new keys took slots that may be under an erasure hold.
 - A creation between groups of different releases fails with `invalid_argument`, which blames the client.
@@ -42,8 +40,6 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - The status advised `--withdraw` although one shard had been refreshed since the replacement, so that the reversal could not recover it.
 - After a reversal across an upgrade, the returned machine was still `catching_up` after 8 s beside one peer, once.
 - Go's `SignBatch` keeps asking a slow owner to approve inputs whose group has already refused.
-- After a resolution that [froze the fourth member](bug-resolution-misreads-rival.md#open-a-resolution-freezes-the-fourth-member), `node replace --withdraw --request FILE` refuses that machine's request.
-  After a plain `--withdraw`, `node install` refused the machine, and `node replace --request FILE` accepted its request.
 
 ## From the serialized orders, the imports and the backlog rule
 
@@ -62,7 +58,6 @@ A model's review found these by reading:
 - A burst beside a steady load of 80% is still shed. One corrupt near member can end every hold of an epoch switch.
 - One credential can take all spare tickets, and idle clients' nonces can keep `issuedCount` above its limit.
 - A restart drops the spooled audit lines of seat orders, and only their net effect is recorded.
-- `fleet submit` of a stale `restore-keys` proposal succeeds without restoring, which the repeated command detects.
 - An aborted response that is still being encoded after 2 s closes a shared connection.
 - `overload-cells.sh` isolates nodes without a network namespace of its own.
 
