@@ -16,6 +16,10 @@ At load averages of 60 to 100 on 32 cores, none of the 164 tests of `./test` was
 `racereport` fails on a data race, a crash, or any failure that is not a refusal or a late answer, and bounds the share of those.
 Its cost is that a test that ends with a refusal does not reach its later assertions in that run. The run without the race detector has them all.
 
+`TestRestoredKeystoreBesideCurrentDirectory` then failed CI with the race detector, after 78 s, and the kept output had only the nodes' logs. **Its cause is not known.** It passed 36 runs with the race detector, 24 of them on 2 cores,
+and about 50 with random pauses of its nodes, in which only a refusal failed it. The wrong guess was a wait of 60 s: a test's time includes its wait for cores. The likely cause is a refusal in its load, which `racereport` did not recognize in a history.
+Most of the suite with random pauses of up to 2.4 s (147 tests passed, 29 failed) showed three more such forms. `racereport` now recognizes them, and prints a test's failures last.
+
 ## The time of CI
 
 A test whose subtests start the clusters was not itself parallel, so nine of them, and one that waits a minute, ran one at a time before all others. That was 328 of the 627 s of `./test`.

@@ -861,3 +861,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 948c367e | `TestWithdrawalCancelsACommittedReplacement` becomes `TestWithdrawalLosesAgainstASignedReplacement`, with the same faults. | The expected failure asked a withdrawal to [undo a certificate](bug-withdrawal-applies-replacement.md). The test now requires that all agree on the winner, and that every key signs. A second model checked it. |
 | 83e07980 | `TestOfflineBackupCertifiesNoReplacedMachine` must pass. Its directory gets the empty survey that the command makes, and also replaces the CA. | Stricter. A second model checked it. |
 | The commit "Change the replay test of an import in log format 3" | `format4`'s test of row 5 pins that release's result, and is no expected failure. | A replay must not change. `groupstate/restore_test.go` has the present rule. |
+| 9e9bd092 | With the race detector, a refusal or late answer in a load's history or a command's error, and `no_capacity`, make a test inconclusive. | The accepted rule for that run missed these forms. Every other violation of a history still fails there, and the plain run asserts all. |
