@@ -116,6 +116,7 @@ func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 	}
 	s.completeCreations()
 	s.applyRoster(s.advanceRoster(s.Roster, entry, logHash), len(entry.Commands) == 1 && entry.Commands[0].IsKeyRecovery())
+	s.advanceOverview(&entry)
 	return s.effects
 }
 

@@ -57,7 +57,9 @@ func (f *fixture) getKey() keyring.Key { return f.State.GetShardKeys(0).GetKey(0
 func (f *fixture) requireCommands(commands ...groupstate.Command) {
 	f.t.Helper()
 	require.Empty(f.t, f.State.ApplyEntry(groupstate.EncodeEntry(nil, commands), [32]byte{}).Errors)
-	require.Equal(f.t, codec.Marshal(f.State), codec.Marshal(f.cloneState(f.t)), "the previous capture hides a change")
+	clone := f.cloneState(f.t)
+	require.Equal(f.t, codec.Marshal(f.State), codec.Marshal(clone), "the previous capture hides a change")
+	require.Equal(f.t, clone.GetShardOverview(), f.State.GetShardOverview(), "the previous overview hides a change")
 }
 
 // requireNoEffect applies an entry, and returns its first error.

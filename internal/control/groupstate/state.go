@@ -194,6 +194,7 @@ type State struct {
 	entryAnchor keyring.SessionAnchor
 	operatorKey roster.Key
 	capacity    capacity
+	overview    *ShardOverview
 	chunks      stateChunks
 	// topology is the parsed TopologyDocument without RevokedCredentials, or nil before the first one.
 	topology                    *topology.Topology

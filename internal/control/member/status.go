@@ -53,10 +53,7 @@ func (m *Member) buildStatus() Status {
 	}
 	status.Term, status.CertifiedIndex, status.Roster = m.store.GetTerm(), m.store.GetCertifiedIndex(), m.state.Roster
 	status.ShardCount, status.OldestShareAge, status.RetainedBytes = len(m.state.Shards), m.getOldestShareAge(), m.store.GetRetainedBytes()
-	for _, shard := range m.state.Shards {
-		status.KeyCount += shard.Slots.Len()
-	}
-	status.IsFull, status.NameLimitRatio = m.state.IsFull(), m.state.GetNameLimitRatio()
+	status.KeyCount, status.IsFull, status.NameLimitRatio = m.state.GetShardOverview().KeyCount, m.state.IsFull(), m.state.GetNameLimitRatio()
 	status.SpareEd25519Keys, status.SpareSecp256k1Keys = m.state.CountFreeSlots(curve.Ed25519), m.state.CountFreeSlots(curve.Secp256k1)
 	status.StalledPeers = m.getStalledPeers()
 	status.Counters.AppliedEpochs += m.vault.AppliedEpochs
@@ -121,11 +118,7 @@ func (m *Member) getPeerStatus(index seat.Index) SeatStatus {
 
 func (m *Member) getOldestShareAge() time.Duration {
 	clockMS := m.getClockMS()
-	oldestMS := clockMS
-	for _, shard := range m.state.Shards {
-		oldestMS = min(oldestMS, shard.RefreshedAtMS)
-	}
-	return time.Duration(clockMS-oldestMS) * time.Millisecond
+	return time.Duration(clockMS-min(clockMS, m.state.GetShardOverview().OldestRefreshMS)) * time.Millisecond
 }
 
 func (m *Member) isRefreshOverdue() bool {

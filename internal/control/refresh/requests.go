@@ -65,6 +65,14 @@ func (r *requests) isRequested(view *View, number uint32) bool {
 		shard.Urgency == groupstate.UrgencyRequested && FilterRotated(view.State, view.Live, shard.RequestIndex) == view.Live
 }
 
+// hasDemand reports whether a member demands the refresh of a shard's present epoch.
+func (r *requests) hasDemand(state *groupstate.State) bool {
+	return slices.ContainsFunc(r.demands[:], func(demand Demand) bool {
+		shard := state.GetShard(demand.Shard)
+		return shard != nil && shard.Epoch == demand.Epoch
+	})
+}
+
 // takeDemands removes every copy of demand, and reports whether there was one.
 func (r *requests) takeDemands(demand Demand) (isFound bool) {
 	for i := range r.demands {

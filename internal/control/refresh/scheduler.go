@@ -80,8 +80,7 @@ func (v *View) getOverdueBeforeMS() int64 {
 // HasOverdueShard reports whether the slack is in use. It is reserved for faults, so
 // exchanges then run concurrently and without optional waits.
 func (v *View) HasOverdueShard() bool {
-	limitMS := v.getOverdueBeforeMS()
-	return slices.ContainsFunc(v.State.Shards, func(shard *groupstate.Shard) bool { return shard.RefreshedAtMS < limitMS })
+	return v.State.GetShardOverview().OldestRefreshMS < v.getOverdueBeforeMS()
 }
 
 // Scheduler is the state of one term of leadership.
@@ -189,6 +188,12 @@ func (s *Scheduler) chooseRefresh(view *View) (uint32, bool) {
 	}
 	evenGap := view.getEvenGap()
 	backlogGap, sincePaced := min(evenGap/backlogSpeedup, maxBacklogGap), view.Now-s.pacedAt
+	// The leader asks in every iteration, so it visits the shards only if getPriority may select one.
+	hasUrgency := view.State.GetShardOverview().HasUrgency
+	hasBacklog := view.HasOverdueShard() || hasUrgency(groupstate.UrgencyRepaired) && !view.IsRepairRunning || len(view.Omitted) > 0
+	if sincePaced < evenGap && (sincePaced < backlogGap || !hasBacklog) && !hasUrgency(groupstate.UrgencyRequested) && !s.hasDemand(view.State) {
+		return 0, false
+	}
 	overdueBeforeMS := view.getOverdueBeforeMS()
 	getPriority := func(number uint32, shard *groupstate.Shard) priority {
 		switch {

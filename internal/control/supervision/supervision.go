@@ -6,8 +6,6 @@
 package supervision
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
@@ -91,9 +89,8 @@ func (s *Supervisor) ObserveRefresh(state *groupstate.State, plan *groupstate.Pl
 	if s.omissions[plan.Subject.Shard] = next; next.seats == 0 {
 		delete(s.omissions, plan.Subject.Shard)
 	}
-	oldest := slices.MinFunc(state.Shards, func(a, b *groupstate.Shard) int { return cmp.Compare(a.RefreshedAtMS, b.RefreshedAtMS) })
-	if oldest.RefreshedAtMS != s.oldestRefreshMS {
-		s.oldestRefreshMS, s.progressAt = oldest.RefreshedAtMS, now
+	if oldestMS := state.GetShardOverview().OldestRefreshMS; oldestMS != s.oldestRefreshMS {
+		s.oldestRefreshMS, s.progressAt = oldestMS, now
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // HasLaterFile reports whether a missing shard has a file of a later epoch than the log's.
 func (v *Vault) HasLaterFile(number uint32) bool {
-	return v.missing[number] && v.getLocal(number).epoch > v.State.Shards[number].Epoch
+	return v.missing.hasShard(number) && v.getLocal(number).epoch > v.State.Shards[number].Epoch
 }
 
 // BuildShareClaim returns the unsigned claim for such a file, or nil if it no longer opens.
@@ -24,7 +24,7 @@ func (v *Vault) BuildShareClaim(number uint32) (claim *groupstate.ShareClaim) {
 		}
 	})
 	if claim == nil && v.getLocal(number).hasFile {
-		v.local[number] = localShard{}
+		v.local[number], v.comparedOverview = localShard{}, nil
 	}
 	return claim
 }

@@ -37,7 +37,7 @@ func (v *Vault) checkFile(number uint32) error {
 // restoreShard rewrites a file from its copy in memory, or returns cause if there is none.
 func (v *Vault) restoreShard(number uint32, cause error) (*shardstore.Shard, error) {
 	// An operator may move away a file that the log cannot use.
-	if v.missing[number] {
+	if v.missing.hasShard(number) {
 		return nil, cause
 	}
 	// Without the log's files, the path may lead to another directory, such as a mount point.

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -58,7 +57,10 @@ type Vault struct {
 	local []localShard
 	// pending holds the shards that have records to apply, and missing those
 	// that only a repair can bring to the current epoch.
-	pending, missing map[uint32]bool
+	pending, missing shardSet
+	// foreignKeys holds the shards whose update key differs from the log's. It is valid for comparedOverview.
+	foreignKeys      shardSet
+	comparedOverview *groupstate.ShardOverview
 	// held has the deadlines of the pending shards whose previous shares still serve.
 	held map[uint32]time.Duration
 	// AppliedEpochs counts the epochs applied since Open.
@@ -67,7 +69,7 @@ type Vault struct {
 
 // Open reads the shard files and gives the current ones to the key ring.
 func Open(config Config) *Vault {
-	v := &Vault{Config: config, pending: map[uint32]bool{}, missing: map[uint32]bool{}, held: map[uint32]time.Duration{}}
+	v := &Vault{Config: config, held: map[uint32]time.Duration{}}
 	erase.Call(v.readShards)
 	return v
 }
@@ -81,7 +83,7 @@ func (v *Vault) readShards() {
 		}
 		v.publishShard(number, secrets)
 		if secrets.Epoch != shard.Epoch {
-			v.pending[number] = true
+			v.pending.addShard(number)
 			v.Ring.DropShares(number)
 		}
 		secrets.Erase()
@@ -134,11 +136,11 @@ func (v *Vault) getLocal(number uint32) localShard {
 
 // markMissing keeps the file: a share that opens is replaced only by a verified one.
 func (v *Vault) markMissing(number uint32, cause error) {
-	if !v.missing[number] {
+	if !v.missing.hasShard(number) {
 		v.Logger.Warn("the shard needs repair", "shard", number, "cause", cause)
 	}
-	v.missing[number] = true
-	delete(v.pending, number)
+	v.missing.addShard(number)
+	v.pending.removeShard(number)
 	v.Ring.DropShares(number)
 }
 
@@ -148,10 +150,11 @@ func (v *Vault) publishShard(number uint32, secrets *shardstore.Shard) {
 		v.local = append(v.local, localShard{})
 	}
 	v.local[number] = localShard{hasFile: true, epoch: secrets.Epoch, updateKey: upke.PrivateKey(secrets.UpdateKey).GetPublicKey()}
+	v.comparedOverview = nil
 	if secrets.Epoch == v.State.Shards[number].Epoch {
 		v.Ring.InstallShares(number, secrets.Epoch, secrets.Shares)
-		delete(v.pending, number)
-		delete(v.missing, number)
+		v.pending.removeShard(number)
+		v.missing.removeShard(number)
 	}
 }
 
@@ -180,15 +183,15 @@ func (v *Vault) saveShard(number uint32, secrets *shardstore.Shard) bool {
 // ApplyNextShard follows at once, the old shares serve until then; otherwise they stop now.
 func (v *Vault) ObserveRecord(number uint32, isApplyImminent bool) {
 	// A file is ahead of the log if the member lost its log after it had applied this record.
-	if v.missing[number] && v.getLocal(number).epoch < v.State.Shards[number].Epoch {
+	if v.missing.hasShard(number) && v.getLocal(number).epoch < v.State.Shards[number].Epoch {
 		return
 	}
-	delete(v.missing, number)
+	v.missing.removeShard(number)
 	delete(v.held, number)
-	if v.pending[number] || !isApplyImminent {
+	if v.pending.hasShard(number) || !isApplyImminent {
 		v.Ring.DropShares(number)
 	}
-	v.pending[number] = true
+	v.pending.addShard(number)
 }
 
 // IsSettled reports whether every record that can be applied has been.
@@ -196,28 +199,30 @@ func (v *Vault) IsSettled() bool { return len(v.pending) == 0 }
 
 // IsCurrent reports whether the member holds the shard's current epoch.
 func (v *Vault) IsCurrent(number uint32) bool {
-	return v.State.GetShard(number) != nil && !v.pending[number] && !v.missing[number]
+	return v.State.GetShard(number) != nil && !v.pending.hasShard(number) && !v.missing.hasShard(number)
 }
 
 // IsMissing reports whether the shard needs repair.
-func (v *Vault) IsMissing(number uint32) bool { return v.missing[number] }
+func (v *Vault) IsMissing(number uint32) bool { return v.missing.hasShard(number) }
 
 // HasMissing reports whether any shard needs repair.
 func (v *Vault) HasMissing() bool { return len(v.missing) > 0 }
 
 // ListMissing returns the shards that need repair, in ascending order.
-func (v *Vault) ListMissing() []uint32 { return slices.Sorted(maps.Keys(v.missing)) }
+func (v *Vault) ListMissing() []uint32 { return slices.Clone(v.missing) }
 
 // ListUnregistered returns the current shards whose update key the log does not
 // have. They were repaired, and could not yet follow a refresh in the member's absence.
 func (v *Vault) ListUnregistered() []uint32 {
-	var numbers []uint32
-	for i, shard := range v.State.Shards {
-		if number := uint32(i); v.getLocal(number).updateKey != shard.UpdateKeys[v.Seat] && v.IsCurrent(number) {
-			numbers = append(numbers, number)
+	if overview := v.State.GetShardOverview(); overview != v.comparedOverview {
+		v.comparedOverview, v.foreignKeys = overview, v.foreignKeys[:0]
+		for i, shard := range v.State.Shards {
+			if number := uint32(i); v.getLocal(number).updateKey != shard.UpdateKeys[v.Seat] {
+				v.foreignKeys = append(v.foreignKeys, number)
+			}
 		}
 	}
-	return numbers
+	return slices.DeleteFunc(slices.Clone(v.foreignKeys), func(number uint32) bool { return !v.IsCurrent(number) })
 }
 
 // GetUpdateKey returns the standing update key of a current shard.
@@ -231,7 +236,7 @@ func (v *Vault) getLag(number uint32) uint64 {
 // CountPendingEpochs returns the number of records to apply, without those of held shards.
 func (v *Vault) CountPendingEpochs() int {
 	count := 0
-	for number := range v.pending {
+	for _, number := range v.pending {
 		if !v.isHeld(number) {
 			count += int(v.getLag(number))
 		}
@@ -251,10 +256,10 @@ func (v *Vault) LoadShard(subject groupstate.Subject) (*shardstore.Shard, error)
 
 // OfferUpdateKey implements exchange.ParticipantHost.
 func (v *Vault) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error) {
-	if v.missing[subject.Shard] || v.pending[subject.Shard] && v.getLag(subject.Shard) > 1 {
+	if v.missing.hasShard(subject.Shard) || v.pending.hasShard(subject.Shard) && v.getLag(subject.Shard) > 1 {
 		return upke.PublicKey{}, fmt.Errorf("shard %d awaits repair or catch-up", subject.Shard)
 	}
-	if v.State.CheckSubject(subject) != nil || v.pending[subject.Shard] {
+	if v.State.CheckSubject(subject) != nil || v.pending.hasShard(subject.Shard) {
 		return upke.PublicKey{}, exchange.ErrNotReady
 	}
 	secrets, err := v.LoadShard(subject)
@@ -285,7 +290,7 @@ func (v *Vault) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, erro
 // ApplyNextShard applies the records of the pending shard that has the fewest, so
 // that a running refresh does not wait for a catch-up.
 func (v *Vault) ApplyNextShard() {
-	numbers := slices.DeleteFunc(slices.Sorted(maps.Keys(v.pending)), v.isHeld)
+	numbers := slices.DeleteFunc(slices.Clone(v.pending), v.isHeld)
 	if len(numbers) == 0 {
 		return
 	}
