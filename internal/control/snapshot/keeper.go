@@ -88,7 +88,7 @@ type Keeper struct {
 func OpenKeeper(config Config, loaded *Loaded) *Keeper {
 	k := &Keeper{
 		config: config, applier: loaded.Applier, isJobNeeded: true,
-		writer: &writer{chunks: config.Chunks, logger: config.Logger, pointedChunks: map[string][]chunkstore.Ref{}},
+		writer: &writer{chunks: config.Chunks, logger: config.Logger, pointedChunks: map[string][]chunkstore.Ref{}, useCounts: map[[32]byte]int{}},
 	}
 	k.restart = k.describeCapture(loaded.Tree)
 	k.restart.setRoot()

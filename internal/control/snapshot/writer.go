@@ -24,18 +24,23 @@ type Copy struct {
 	signed *signedSnapshot
 }
 
+// listTrees includes one that holds the roster links.
+func (c *Copy) listTrees() []*chunkstore.Tree {
+	if c.signed == nil {
+		return c.trees
+	}
+	return append(slices.Clip(c.trees), &chunkstore.Tree{Root: c.signed.tree.Root, Children: c.signed.links})
+}
+
 // listChunks returns each chunk once.
 func (c *Copy) listChunks() (chunks []*chunkstore.Chunk) {
 	isListed := map[*chunkstore.Chunk]bool{}
-	for _, tree := range c.trees {
+	for _, tree := range c.listTrees() {
 		for chunk := range tree.All() {
 			if !isListed[chunk] {
 				isListed[chunk], chunks = true, append(chunks, chunk)
 			}
 		}
-	}
-	if c.signed != nil {
-		chunks = append(chunks, c.signed.links...)
 	}
 	return chunks
 }
@@ -47,7 +52,7 @@ func (c *Copy) RestoreFiles(chunks *chunkstore.Store) error {
 	}
 	listing, err := chunks.ListFiles()
 	if err == nil {
-		_, err = (&writer{chunks: chunks}).writeFiles(c, listing)
+		err = (&writer{chunks: chunks}).writeFiles(c.listTrees(), c.signed, listing)
 	}
 	return err
 }
@@ -86,10 +91,11 @@ type writer struct {
 
 	// saved is the content of the pointer file, or nil until this writer has written it.
 	saved *signedSnapshot
-	// pointerNames holds the pointer files of the last listing.
-	pointerNames []string
-	// pointedChunks caches the chunks of the other pointer files, by name.
+	// trees are those of the last job, and pointedChunks has the chunks of the other pointer files, by name.
+	trees         []*chunkstore.Tree
 	pointedChunks map[string][]chunkstore.Ref
+	// useCounts counts the occurrences of each chunk in both. A chunk without any is garbage.
+	useCounts map[[32]byte]int
 	// unscrubbed holds the rest of the scrub pass.
 	unscrubbed []*chunkstore.Chunk
 }
@@ -102,17 +108,9 @@ func (w *writer) runJob(j *job) {
 		j.err = errCancelled
 		return
 	}
-	var live map[[32]byte]bool
-	listing, err := w.listFiles(j)
-	if err == nil {
-		live, err = w.writeFiles(&j.Copy, listing)
-	}
-	if err == nil {
-		w.pointerNames = listing.PointerNames
-		err = w.removeGarbage(listing, live)
-	}
+	err := w.updateFiles(j)
 	if err == nil && j.scrub != skipScrub {
-		err = w.scrubChunks(j, live)
+		err = w.scrubChunks(j)
 	}
 	j.err, j.isScrubComplete = err, len(w.unscrubbed) == 0
 }
@@ -125,33 +123,71 @@ func (w *writer) cancelJobs() {
 	w.unscrubbed = nil
 }
 
-// listFiles reads the directory, which has thousands of files, only for a job that looks for lost ones, or until this writer has saved the pointer file.
-func (w *writer) listFiles(j *job) (*chunkstore.Listing, error) {
-	if j.scrub == skipScrub && w.saved != nil && slices.Contains(w.pointerNames, PointerName) {
-		return w.chunks.ListKnownFiles(w.pointerNames), nil
+// updateFiles visits only the trees that differ from the last job's. It reads the directory, which has
+// thousands of files, only for a job that looks for lost ones, or until this writer has saved the pointer file.
+func (w *writer) updateFiles(j *job) (err error) {
+	trees := j.listTrees()
+	added, removed := subtractTrees(trees, w.trees), subtractTrees(w.trees, trees)
+	unwritten, listing := added, &chunkstore.Listing{PointerNames: []string{PointerName}}
+	isListed := j.scrub != skipScrub || w.saved == nil
+	if isListed {
+		if listing, err = w.chunks.ListFiles(); err != nil {
+			return err
+		}
+		unwritten = trees
 	}
-	return w.chunks.ListFiles()
+	if err := w.writeFiles(unwritten, j.signed, listing); err != nil {
+		return err
+	}
+	w.trees = trees
+	for _, tree := range added {
+		for chunk := range tree.All() {
+			w.useCounts[chunk.GetRef().Hash]++
+		}
+	}
+	for _, tree := range removed {
+		for chunk := range tree.All() {
+			w.releaseChunk(chunk.GetRef(), listing)
+		}
+	}
+	if isListed {
+		if err := w.updatePointedChunks(listing); err != nil {
+			return err
+		}
+	}
+	return w.chunks.RemoveGarbage(listing, w.isUsed)
 }
 
-// writeFiles writes what listing lacks. It returns the hashes of the expected chunks.
-func (w *writer) writeFiles(expected *Copy, listing *chunkstore.Listing) (live map[[32]byte]bool, err error) {
-	live = map[[32]byte]bool{}
-	for _, chunk := range expected.listChunks() {
-		if w.isCancelled.Load() {
-			return nil, errCancelled
+func subtractTrees(trees, others []*chunkstore.Tree) []*chunkstore.Tree {
+	return slices.DeleteFunc(slices.Clone(trees), func(tree *chunkstore.Tree) bool { return slices.Contains(others, tree) })
+}
+
+func (w *writer) isUsed(hash [32]byte) bool { return w.useCounts[hash] > 0 }
+
+// releaseChunk adds a chunk to listing after its last use.
+func (w *writer) releaseChunk(ref chunkstore.Ref, listing *chunkstore.Listing) {
+	if w.useCounts[ref.Hash]--; !w.isUsed(ref.Hash) {
+		delete(w.useCounts, ref.Hash)
+		listing.AddChunk(ref.Hash)
+	}
+}
+
+// writeFiles writes what listing lacks. signed may be nil.
+func (w *writer) writeFiles(trees []*chunkstore.Tree, signed *signedSnapshot, listing *chunkstore.Listing) error {
+	for _, tree := range trees {
+		for chunk := range tree.All() {
+			if w.isCancelled.Load() {
+				return errCancelled
+			}
+			if err := w.chunks.WriteChunk(chunk); err != nil {
+				return err
+			}
 		}
-		if err := w.chunks.WriteChunk(chunk); err != nil {
-			return nil, err
-		}
-		live[chunk.GetRef().Hash] = true
 	}
-	if err := w.chunks.Sync(); err != nil {
-		return nil, err
+	if err := w.chunks.Sync(); err != nil || signed == nil || signed == w.saved && slices.Contains(listing.PointerNames, PointerName) {
+		return err
 	}
-	if signed := expected.signed; signed != nil && (signed != w.saved || !slices.Contains(listing.PointerNames, PointerName)) {
-		err = w.writePointer(signed, listing)
-	}
-	return live, err
+	return w.writePointer(signed, listing)
 }
 
 // writePointer first archives a later snapshot, which an older log has replaced. listing then gets the archive's name.
@@ -182,29 +218,39 @@ func (w *writer) restorePointer(signed *signedSnapshot) error {
 	return w.chunks.WritePointer(PointerName, expected)
 }
 
-func (w *writer) removeGarbage(listing *chunkstore.Listing, live map[[32]byte]bool) error {
-	for _, name := range listing.PointerNames {
-		if !strings.HasPrefix(name, ArchivePrefix) && (name != PointerName || w.saved != nil) {
+// updatePointedChunks counts the chunks of the archives in listing, and of a pointer file that this writer has not replaced.
+func (w *writer) updatePointedChunks(listing *chunkstore.Listing) error {
+	names := slices.DeleteFunc(slices.Clone(listing.PointerNames), func(name string) bool {
+		return !strings.HasPrefix(name, ArchivePrefix) && (name != PointerName || w.saved != nil)
+	})
+	for _, name := range names {
+		if w.pointedChunks[name] != nil {
 			continue
 		}
-		if w.pointedChunks[name] == nil {
-			pointer, err := ReadPointer(w.chunks, name)
-			if pointer != nil {
-				w.pointedChunks[name], err = pointer.listChunks(w.chunks)
-			}
-			if err != nil {
-				return err
-			}
+		pointer, err := ReadPointer(w.chunks, name)
+		if pointer != nil {
+			w.pointedChunks[name], err = pointer.listChunks(w.chunks)
+		}
+		if err != nil {
+			return err
 		}
 		for _, ref := range w.pointedChunks[name] {
-			live[ref.Hash] = true
+			w.useCounts[ref.Hash]++
 		}
 	}
-	return w.chunks.RemoveGarbage(listing, live)
+	for name, refs := range w.pointedChunks {
+		if !slices.Contains(names, name) {
+			delete(w.pointedChunks, name)
+			for _, ref := range refs {
+				w.releaseChunk(ref, listing)
+			}
+		}
+	}
+	return nil
 }
 
 // scrubChunks reads the next chunks from the device, and rewrites the damaged ones from memory.
-func (w *writer) scrubChunks(j *job, live map[[32]byte]bool) error {
+func (w *writer) scrubChunks(j *job) error {
 	if j.scrub == restartScrub || j.scrub == startScrub && len(w.unscrubbed) == 0 {
 		w.unscrubbed = j.listChunks()
 		if w.saved != nil {
@@ -215,7 +261,7 @@ func (w *writer) scrubChunks(j *job, live map[[32]byte]bool) error {
 	}
 	for size := uint64(0); len(w.unscrubbed) > 0 && size < scrubSizePerJob && !w.isCancelled.Load(); {
 		chunk := w.unscrubbed[0]
-		if w.unscrubbed[0], w.unscrubbed = nil, w.unscrubbed[1:]; !live[chunk.GetRef().Hash] {
+		if w.unscrubbed[0], w.unscrubbed = nil, w.unscrubbed[1:]; !w.isUsed(chunk.GetRef().Hash) {
 			continue
 		}
 		size += chunk.GetRef().Size

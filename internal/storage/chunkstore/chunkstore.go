@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -242,16 +241,19 @@ func (s *Store) ListFiles() (*Listing, error) {
 	return listing, nil
 }
 
-// ListKnownFiles is ListFiles without I/O. It has the given pointer files, and the chunks that are known to be intact.
-func (s *Store) ListKnownFiles(pointerNames []string) *Listing {
-	return &Listing{PointerNames: pointerNames, chunks: maps.Clone(s.intact)}
+// AddChunk adds a chunk that was written before, so that RemoveGarbage can delete it without a call of ListFiles.
+func (l *Listing) AddChunk(hash [32]byte) {
+	if l.chunks == nil {
+		l.chunks = map[[32]byte]bool{}
+	}
+	l.chunks[hash] = true
 }
 
-// RemoveGarbage deletes the temporary files of listing, and its chunks that are not in live. It need not be durable.
-func (s *Store) RemoveGarbage(listing *Listing, live map[[32]byte]bool) error {
+// RemoveGarbage deletes the temporary files of listing, and its chunks for which isUsed is false. It need not be durable.
+func (s *Store) RemoveGarbage(listing *Listing, isUsed func(hash [32]byte) bool) error {
 	names := slices.Clone(listing.temporaries)
 	for hash := range listing.chunks {
-		if !live[hash] {
+		if !isUsed(hash) {
 			delete(s.intact, hash)
 			names = append(names, Ref{Hash: hash}.GetFileName())
 		}

@@ -49,7 +49,7 @@ func replaceTree(store *chunkstore.Store, fills string) error {
 	if err != nil {
 		return err
 	}
-	return store.RemoveGarbage(listing, live)
+	return store.RemoveGarbage(listing, func(hash [32]byte) bool { return live[hash] })
 }
 
 // requireWholeTree returns the fills of the tree that the pointer names.
