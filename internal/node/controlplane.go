@@ -121,7 +121,7 @@ func (m *storedMember) open() (err error) {
 	m.Member, err = member.Open(member.Config{
 		Group: n.group, Seat: n.seat, OperatorKey: n.config.OperatorPublicKey, Topology: current,
 		Keystore: m.keystore, Shards: n.files.Shards, Store: store, Witness: n.witness, Ring: n.ring,
-		Chunks: nodestore.OpenChunks(n.config.DataDirectory), StartTask: n.driver.startTask,
+		Chunks: nodestore.OpenChunks(n.config.DataDirectory), StartTask: n.driver.startTask, StartCheck: func(task func()) { go task() },
 		Clock: systemClock{}, Network: controlNetwork{n.transport}, Logger: n.logger, JitterSeed: rand.Uint64(),
 		OnTopology: n.publishTopology, OnMemberKeys: m.publishMemberKeys, OnKeyChanges: n.recordKeyChanges, GetRenewalTime: n.direct.GetRenewalTime,
 		GetResponsivePeers: func() seat.Set { return n.transport.GetResponsivePeers(transport.Control) },

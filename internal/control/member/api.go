@@ -62,6 +62,8 @@ type Config struct {
 
 	// StartTask runs task, which uses the disk, in the background. The caller should call Flush soon after task has returned.
 	StartTask func(task func())
+	// StartCheck is StartTask for a task whose result can wait for the next Tick.
+	StartCheck func(task func())
 	// OnTopology is called during Open and with each newer topology.
 	OnTopology func(*topology.Signed)
 	// OnMemberKeys is called during Open and whenever the keystore's member

@@ -297,7 +297,8 @@ func (m *Member) Tick() {
 	m.reportSupersession()
 	m.participant.EraseExpiredAttempts(m.getUptime())
 	m.repairs.helper.EraseExpiredKeys()
-	m.advanceScrub()
+	m.finishScrubStep()
+	m.startScrubStep()
 	if m.isBehindOrderedSnapshot() {
 		m.startRejoin("an order names a later snapshot than this log")
 		return

@@ -1,6 +1,9 @@
 package member
 
 import (
+	"cmp"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -10,7 +13,7 @@ const (
 	// A periodic pass over all shards starts every scrubPassInterval, and takes one step per scrubStepInterval.
 	scrubPassInterval = time.Minute
 	scrubStepInterval = time.Second
-	// A step blocks the control plane. One that would read more than maxScrubStepSize shards is spread over the heartbeats.
+	// A step that would read more than maxScrubStepSize shards is spread over the heartbeats.
 	maxScrubStepSize = 4
 	// requestedScrubShardCount is the number of shards that a member reads per tick for a ScrubRequest or a HoldingQuery.
 	requestedScrubShardCount = 32
@@ -34,7 +37,9 @@ type ScrubReport struct {
 
 // scrubber is the progress of a member in reading its files again, which can be removed or damaged while it runs.
 type scrubber struct {
+	// nextShard follows the shards of step, which is nil unless its task runs.
 	nextShard      int
+	step           *scrubStep
 	stepAt, passAt time.Duration
 	// request is the last one, from the seat requester. report is nil until its pass is complete.
 	request   *ScrubRequest
@@ -43,6 +48,14 @@ type scrubber struct {
 	// waitingQueries holds each peer's last query until a pass starts for it, and passQueries until that pass is complete.
 	waitingQueries, passQueries map[seat.Index]*HoldingQuery
 	queryPassAt                 time.Duration
+}
+
+// scrubStep reads files in the background, because each read waits for the device. Only the control plane rewrites them.
+type scrubStep struct {
+	numbers []uint32
+	// isIntact is valid once isDone is true.
+	isIntact bool
+	isDone   atomic.Bool
 }
 
 func (s *scrubber) isRequested() bool { return s.isReportDue() || len(s.passQueries) > 0 }
@@ -60,8 +73,8 @@ func (m *Member) receiveScrubRequest(from seat.Index, request *ScrubRequest) {
 	switch s := &m.scrubber; {
 	case !m.isLeaderSeat(from):
 	case s.request == nil || *s.request != *request:
-		s.request, s.requester, s.report, s.nextShard = request, from, nil, 0
-		m.snapshots.keeper.RequestScrub()
+		s.request, s.requester, s.report = request, from, nil
+		m.restartScrub()
 	case s.report != nil:
 		m.sendMessage(from, &Message{ScrubReport: s.report})
 	}
@@ -72,13 +85,21 @@ func (m *Member) isLeaderSeat(index seat.Index) bool {
 	return isKnown && leader == index
 }
 
-// advanceScrub checks that the open stores are still at their paths, and reads the next shards with their sealing keys.
-// An error fails the store, so the report is not sent.
-func (m *Member) advanceScrub() {
+// restartScrub ignores a running step, which may have read its files before the request.
+func (m *Member) restartScrub() {
+	m.scrubber.nextShard, m.scrubber.step = 0, nil
+	m.snapshots.keeper.RequestScrub()
+}
+
+// startScrubStep checks that the open stores are still at their paths, and starts to read the next shards with their sealing keys.
+func (m *Member) startScrubStep() {
 	s, shardCount := &m.scrubber, len(m.state.Shards)
 	if len(s.waitingQueries) > 0 && !s.isRequested() && m.isDue(&s.queryPassAt, GetHoldingInterval(shardCount)) {
-		s.passQueries, s.waitingQueries, s.nextShard = s.waitingQueries, nil, 0
-		m.snapshots.keeper.RequestScrub()
+		s.passQueries, s.waitingQueries = s.waitingQueries, nil
+		m.restartScrub()
+	}
+	if s.step != nil {
+		return
 	}
 	stepSize := requestedScrubShardCount
 	if !s.isRequested() {
@@ -94,16 +115,33 @@ func (m *Member) advanceScrub() {
 		}
 		stepSize = 1 + shardCount/int(scrubPassInterval/stepInterval)
 	}
-	var numbers []uint32
-	for ; s.nextShard < shardCount && len(numbers) < stepSize; s.nextShard++ {
-		numbers = append(numbers, uint32(s.nextShard))
+	step, keys, shards := &scrubStep{}, m.config.Keystore, m.config.Shards
+	for ; s.nextShard < shardCount && len(step.numbers) < stepSize; s.nextShard++ {
+		step.numbers = append(step.numbers, uint32(s.nextShard))
 	}
-	m.store.RecordError(m.config.Store.Commit(nil))
-	m.store.RecordError(m.config.Keystore.ScrubRecords(numbers))
-	for _, number := range numbers {
-		m.vault.ScrubShard(number)
+	s.step = step
+	m.store.RecordError(cmp.Or(m.store.CheckLinked(), keys.CheckLinked()))
+	current := slices.DeleteFunc(slices.Clone(step.numbers), func(number uint32) bool { return !m.vault.IsCurrent(number) })
+	m.config.StartCheck(func() {
+		step.isIntact = keys.AreRecordsIntact(step.numbers) && !slices.ContainsFunc(current, func(number uint32) bool { return !shards.IsFileIntact(number) })
+		step.isDone.Store(true)
+	})
+}
+
+// finishScrubStep repairs what the step has found. An error fails the store, so the report is not sent.
+func (m *Member) finishScrubStep() {
+	s, step := &m.scrubber, m.scrubber.step
+	if step == nil || !step.isDone.Load() {
+		return
 	}
-	if s.isRequested() && s.nextShard >= shardCount && !m.snapshots.keeper.IsScrubRequested() {
+	s.step = nil
+	if !step.isIntact {
+		m.store.RecordError(m.config.Keystore.ScrubRecords(step.numbers))
+		for _, number := range step.numbers {
+			m.vault.ScrubShard(number)
+		}
+	}
+	if s.isRequested() && s.nextShard >= len(m.state.Shards) && !m.snapshots.keeper.IsScrubRequested() {
 		m.completeRequestedScrub()
 	}
 }

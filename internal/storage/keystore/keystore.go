@@ -61,6 +61,8 @@ type Keystore interface {
 	// ScrubRecords reads the member keys, the counter and the sealing keys of shards from the file, and rewrites
 	// the damaged ones from memory. It returns vfs.ErrUnlinked if the file is no longer in its directory.
 	ScrubRecords(shards []uint32) error
+	// AreRecordsIntact reports whether ScrubRecords would find no damage and no error. It writes nothing, and delays other calls by one read at most.
+	AreRecordsIntact(shards []uint32) bool
 
 	// RepairFile follows an error. It scrubs every record, and completes an interrupted erasure as Open does.
 	RepairFile() error

@@ -11,25 +11,38 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 )
 
-func (k *fileKeystore) ScrubRecords(shards []uint32) (err error) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if k.file == nil {
-		return fmt.Errorf("scrub keystore in %s: %w", k.directory, fs.ErrClosed)
-	}
+func (k *fileKeystore) ScrubRecords(shards []uint32) error {
+	return k.visitDamagedSlots(shards, func(recordIndex, slotIndex int) error {
+		return k.rewriteSlot(recordIndex, slotIndex, &k.records[recordIndex][slotIndex])
+	})
+}
+
+func (k *fileKeystore) AreRecordsIntact(shards []uint32) bool {
+	return k.visitDamagedSlots(shards, func(int, int) error { return ErrCorrupt }) == nil
+}
+
+// visitDamagedSlots calls visit, under the mutex, for each valid slot of the fixed records and of shards whose block is unreadable or differs from memory.
+func (k *fileKeystore) visitDamagedSlots(shards []uint32, visit func(recordIndex, slotIndex int) error) error {
 	recordIndexes := []int{metadataRecord, memberKeyRecord, counterRecord}
 	for _, shard := range shards {
 		recordIndexes = append(recordIndexes, firstShardRecord+int(shard))
 	}
-	err = errors.Join(k.file.CheckLinked(), k.file.DropCache())
+	err := k.useOpenFile(func() error { return errors.Join(k.file.CheckLinked(), k.file.DropCache()) })
 	erase.CallFrequent(func() {
-		for _, recordIndex := range recordIndexes {
-			if err == nil && recordIndex < len(k.records) {
-				err = k.scrubRecord(recordIndex)
-			}
+		for i := 0; i < len(recordIndexes) && err == nil; i++ {
+			err = k.useOpenFile(func() error { return k.checkRecord(recordIndexes[i], visit) })
 		}
 	})
 	return err
+}
+
+func (k *fileKeystore) useOpenFile(use func() error) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.file == nil {
+		return fmt.Errorf("check keystore in %s: %w", k.directory, fs.ErrClosed)
+	}
+	return use()
 }
 
 func (k *fileKeystore) RepairFile() error {
@@ -46,12 +59,7 @@ func (k *fileKeystore) RepairFile() error {
 }
 
 func (k *fileKeystore) CheckLinked() error {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if k.file == nil {
-		return fmt.Errorf("check keystore in %s: %w", k.directory, fs.ErrClosed)
-	}
-	return k.file.CheckLinked()
+	return k.useOpenFile(func() error { return k.file.CheckLinked() })
 }
 
 // rewriteSlot durably writes a slot of records. Unlike writeSlot, it keeps the key in memory if that fails.
@@ -63,16 +71,17 @@ func (k *fileKeystore) rewriteSlot(recordIndex, slotIndex int, source *slot) err
 	return err
 }
 
-// scrubRecord rewrites each valid slot whose block is unreadable or differs from memory.
-func (k *fileKeystore) scrubRecord(recordIndex int) error {
+func (k *fileKeystore) checkRecord(recordIndex int, visitDamaged func(recordIndex, slotIndex int) error) error {
+	if recordIndex >= len(k.records) {
+		return nil
+	}
 	for slotIndex := range k.records[recordIndex] {
-		expected := &k.records[recordIndex][slotIndex]
-		if expected.state != slotValid {
+		if k.records[recordIndex][slotIndex].state != slotValid {
 			continue
 		}
 		isStored, err := k.isSlotStored(recordIndex, slotIndex)
 		if err == nil && !isStored || errors.Is(err, syscall.EIO) {
-			err = k.rewriteSlot(recordIndex, slotIndex, expected)
+			err = visitDamaged(recordIndex, slotIndex)
 		}
 		if err != nil {
 			return err

@@ -129,3 +129,24 @@ func TestRemovalDuringARepairLosesNoKey(t *testing.T) {
 	defer store.Close()
 	require.Equal(t, counterKey, store.GetCounterKey())
 }
+
+func TestAreRecordsIntactReportsDamageAndWritesNothing(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "keystore")
+	_, err := Create(vfs.OS{}, directory)
+	require.NoError(t, err)
+	store, err := Open(vfs.OS{}, directory, Options{AllowCopyOnWrite: true})
+	require.NoError(t, err)
+	addSealingKey(t, store, 40)
+	shards := []uint32{40, 41}
+	require.True(t, store.AreRecordsIntact(shards))
+
+	require.NoError(t, os.Truncate(filepath.Join(directory, FileName), getSlotOffset(firstShardRecord+40, 0)))
+	require.True(t, store.AreRecordsIntact(nil))
+	for range 2 {
+		require.False(t, store.AreRecordsIntact(shards))
+	}
+	require.NoError(t, store.ScrubRecords(shards))
+	require.True(t, store.AreRecordsIntact(shards))
+	require.NoError(t, store.Close())
+	require.False(t, store.AreRecordsIntact(nil))
+}

@@ -7,6 +7,7 @@
 package shardstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -104,6 +105,19 @@ func (s *Store) DropCache(shard uint32) error {
 		return err
 	}
 	return errors.Join(file.DropCache(), file.Close())
+}
+
+// IsFileIntact reports whether the device has the last file of shard that was stored or has opened. It unseals
+// nothing, and delays no other call. The result may be false for an intact file that a concurrent Save replaces.
+func (s *Store) IsFileIntact(shard uint32) bool {
+	s.mutex.Lock()
+	expected := s.sealedFiles[shard]
+	s.mutex.Unlock()
+	if s.DropCache(shard) != nil {
+		return false
+	}
+	stored, err := vfs.ReadFile(s.fileSystem, s.getPath(shard), maxFileSize)
+	return err == nil && expected != nil && bytes.Equal(stored, expected)
 }
 
 // IsLost reports whether err stands for an absent or damaged file.

@@ -35,6 +35,8 @@ func (p *process) startTask(task func()) {
 	})
 }
 
+func (p *process) startCheck(task func()) { p.AfterFunc(defaultTaskDelay, task) }
+
 // observeStoredSnapshot records the snapshot that a write to a node's log store names, if any.
 func (c *checker) observeStoredSnapshot(node *Node, write kv.Write) {
 	if bytes.Equal(write.Key, restartRootKey) && write.Value != nil {

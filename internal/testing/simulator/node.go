@@ -233,7 +233,7 @@ func (n *Node) openMember() (err error) {
 	n.Member, err = member.Open(member.Config{
 		Seat: n.Seat, OperatorKey: roster.GetPublicKey(n.group.OperatorKey), Topology: n.topology,
 		Keystore: n.Keystore, Shards: shards, Store: auditedStore{Store: n.store, node: n}, Witness: &n.witness, Ring: n.Ring,
-		Chunks: chunkstore.New(n.Disk, ChunkDirectory), StartTask: n.process.startTask,
+		Chunks: chunkstore.New(n.Disk, ChunkDirectory), StartTask: n.process.startTask, StartCheck: n.process.startCheck,
 		Clock: n.process, Network: n.process, Logger: slog.New(markHandler{n}), JitterSeed: n.group.Random.Uint64(),
 		OnTopology: func(signed *topology.Signed) { n.topology = signed }, OnMemberKeys: n.publishMemberKeys, GetRenewalTime: func() time.Duration { return n.group.RenewalTime },
 		OnKeyChanges: n.OnKeyChanges, GetConnectedPeers: n.getConnectedPeers, GetResponsivePeers: n.getConnectedPeers,
