@@ -84,7 +84,10 @@ func (m *Member) finishRepair(result *repair.Result) {
 	defer result.Secrets.Erase()
 	m.vault.ReplaceShard(result.Shard, result.Secrets)
 	m.counters.RepairedShards++
-	m.registerRepair(result.Shard)
+	// Each entry costs all members 3 syncs, so the shards of a long repair share one per deadline.ResendInterval.
+	if !m.vault.HasMissing() {
+		m.repairs.registerAt = 0
+	}
 }
 
 func (m *Member) registerRepair(number uint32) {

@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// MaxConcurrency bounds the attempts of one recipient. It covers 3 round trips of 150 ms at StartInterval.
+	// MaxConcurrency bounds the attempts of one recipient. It covers 3 round trips of 80 ms at StartInterval.
 	MaxConcurrency = 8
 	// StartInterval separates the attempts for shards that 5 other members hold. It repairs
-	// 4,096 shards in about 4 minutes, and leaves the CPU to signing; see journal/repair-pipeline.md.
-	StartInterval = 60 * time.Millisecond
+	// 4,096 shards in about 2 minutes, and leaves the second core to signing; see journal/repair-pipeline.md.
+	StartInterval = 30 * time.Millisecond
 )
 
 // getAttemptIndex returns the index at which both sides keep a recipient's attempt for shard. Each index has one at a time.
