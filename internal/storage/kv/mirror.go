@@ -69,7 +69,17 @@ func RestoreFile(path, sourcePath string, checkContent func(Store) (isExpected b
 
 func (m *Mirror) openFiles(path, copyPath string, checkContent func(Store) (bool, error)) error {
 	m.files[0].path, m.files[1].path = path, copyPath
-	errs := []error{m.files[0].openExisting(checkContent), m.files[1].openExisting(checkContent)}
+	// Each file is verified whole, and a member's absence can make it as large as a gigabyte.
+	var stores [2]Store
+	errs := make([]error, len(m.files))
+	var tasks sync.WaitGroup
+	for i := range m.files {
+		tasks.Go(func() { stores[i], errs[i] = openExistingBolt(m.files[i].path) })
+	}
+	tasks.Wait()
+	for i := range m.files {
+		errs[i] = m.files[i].adoptStore(stores[i], errs[i], checkContent)
+	}
 	for i, err := range errs {
 		if errors.Is(err, syscall.EIO) && m.files[1-i].isExpected {
 			m.files[i].isDamaged.Store(true)
@@ -79,13 +89,17 @@ func (m *Mirror) openFiles(path, copyPath string, checkContent func(Store) (bool
 	return errors.Join(errs...)
 }
 
-func (f *mirrorFile) openExisting(checkContent func(Store) (bool, error)) error {
-	err := vfs.CheckAbsent(vfs.OS{}, f.path)
-	if !errors.Is(err, fs.ErrExist) {
-		return err
+// openExistingBolt returns neither a store nor an error if the file is missing.
+func openExistingBolt(path string) (Store, error) {
+	if err := vfs.CheckAbsent(vfs.OS{}, path); !errors.Is(err, fs.ErrExist) {
+		return nil, err
 	}
-	store, err := OpenBolt(f.path)
-	if err == nil {
+	return OpenBolt(path)
+}
+
+// adoptStore takes the results of openExistingBolt.
+func (f *mirrorFile) adoptStore(store Store, err error, checkContent func(Store) (bool, error)) error {
+	if store != nil {
 		var checkErr error
 		f.isExpected, checkErr = checkContent(store)
 		f.version, err = store.Get(versionKey)
