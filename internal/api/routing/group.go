@@ -58,6 +58,10 @@ func (r *Router) FindGroup(ctx context.Context, group int, seeds []*Node, timeou
 		case <-waitCtx.Done():
 		}
 	}
+	// The rest of the caller's timeout may be too short for a late attempt to start the probes that tell an outage from overload.
+	for _, node := range r.ListMembers(uint16(group), 0) {
+		node.startProbe()
+	}
 	return true, nil
 }
 

@@ -93,3 +93,19 @@ func TestEachLookupOfASharedPollHasItsOwnTimeout(t *testing.T) {
 		lookups.Wait()
 	})
 }
+
+// The call that follows the lookup ends before its first attempt is late.
+func TestSilentGroupThatALookupHasFoundHasNoQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, source := newPollingRouter(t)
+		source.version.Store(2)
+		for number := range seat.Count {
+			router.GetNodeAt(seat.Count+number, "").Cluster = delayedProbe{delay: time.Hour}
+		}
+		_, err := router.FindGroup(t.Context(), 1, nil, time.Second)
+		require.NoError(t, err)
+		_, err = routing.Run(t.Context(), router, routing.Call[struct{}]{Group: 1, QuorumTimeout: topologyDelay, Send: sendWithoutAnswer})
+		time.Sleep(time.Minute) // The probes end.
+		require.Equal(t, apierror.NoQuorum, apierror.GetCode(err), err)
+	})
+}
