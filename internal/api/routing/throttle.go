@@ -11,8 +11,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
-// successesPerRefusal is the ratio at which the window of a throttle is stable.
-const successesPerRefusal = 10
+const (
+	// successesPerRefusal is the ratio at which the window of a throttle is stable.
+	successesPerRefusal = 10
+	// maxWindow is the burst that a client holds if it coordinates by itself. The members would verify and queue 7 times as many, in vain.
+	maxWindow = admission.MaxWaitingCount + admission.WindowCost
+)
 
 type throttleID struct {
 	credentialID string
@@ -20,14 +24,14 @@ type throttleID struct {
 }
 
 // throttle bounds the signatures that one credential has in flight through the members of an overloaded group, which would
-// otherwise spend most of its CPU time on refusals. It has no effect until 4 members have just answered Overloaded,
-// so it refuses no burst on an idle group, and corrupt members cannot start it.
+// otherwise spend most of its CPU time on refusals. Its window is maxWindow until 4 members have just answered Overloaded,
+// so corrupt members cannot make it refuse a burst on an idle group.
 type throttle struct {
 	mutex        sync.Mutex
 	runningCount int
 	// keyCounts holds the running calls by key.
 	keyCounts map[keyid.ID]int
-	// window applies until endTime, which each refusal by the group postpones.
+	// window applies until endTime, which each refusal by the group or by the throttle postpones.
 	window  float64
 	endTime time.Time
 	// refusalTimes holds when each member last answered Overloaded.
@@ -48,7 +52,12 @@ func (r *Router) getThrottle(request *auth.Request) *throttle {
 func (t *throttle) admitCall(key keyid.ID) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if window := int(t.window); t.runningCount >= window && time.Now().Before(t.endTime) && (t.runningCount >= 2*window || t.isBusiestKey(key)) {
+	now := time.Now()
+	if !now.Before(t.endTime) {
+		t.window = maxWindow
+	}
+	if window := int(t.window); t.runningCount >= min(2*window, maxWindow+admission.WindowCost) || t.runningCount >= window && t.isBusiestKey(key) {
+		t.endTime = now.Add(admission.RetryAfter)
 		return false
 	}
 	t.runningCount++
@@ -82,15 +91,11 @@ func (t *throttle) finishCall(key keyid.ID, err error) {
 	}
 	switch now := time.Now(); {
 	case err == nil:
-		t.window += 1.0 / successesPerRefusal
+		t.window = min(t.window+1.0/successesPerRefusal, maxWindow)
 	case apierror.GetCode(err) == apierror.Overloaded &&
 		seat.Full.Filter(func(i seat.Index) bool { return now.Sub(t.refusalTimes[i]) < admission.RetryAfter }).GetSize() >= seat.Threshold:
-		window := float64(t.runningCount)
-		if now.Before(t.endTime) {
-			window = min(window, t.window-1)
-		}
 		// One batch always fits.
-		t.window = max(window, float64(admission.GetMaxMemberCredits(key.Scheme)))
+		t.window = max(min(float64(t.runningCount), t.window-1), float64(admission.GetMaxMemberCredits(key.Scheme)))
 		t.endTime = now.Add(admission.RetryAfter)
 	}
 }

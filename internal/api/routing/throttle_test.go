@@ -99,3 +99,33 @@ func TestHotKeysThrottleNoBatchOfAnotherKey(t *testing.T) {
 		})
 	}
 }
+
+// The members queue what they cannot sign, and refuse nothing in the first RequestTimeout of a backlog.
+func TestFloodOfAnIdleGroupPassesOneBurstToItsMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sentCount atomic.Int64
+		signAtInterval(t, newProbedRouter(t, 0, 0), 0, 10_000, 10*time.Microsecond, func(ctx context.Context, node *routing.Node) (struct{}, error) {
+			sentCount.Add(1)
+			return sendWithLatency(ctx, node)
+		})
+		require.Equal(t, admission.MaxWaitingCount+admission.WindowCost, int(sentCount.Load()))
+	})
+}
+
+// The group refuses only for a moment, and then signs the throttle's window. Without the throttle it would get the whole flood again.
+func TestThrottleLastsAsLongAsItsSurplus(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var refusedCount, runningCount atomic.Int64
+		limitedSend, start := newLimitedSender(&refusedCount), time.Now()
+		signAtInterval(t, newProbedRouter(t, 0, 0), 0, 15_000, 100*time.Microsecond, func(ctx context.Context, node *routing.Node) (struct{}, error) {
+			if time.Since(start) < 100*time.Millisecond {
+				return limitedSend(ctx, node)
+			}
+			defer runningCount.Add(-1)
+			if count := runningCount.Add(1); count == 500 {
+				t.Errorf("%d calls run after %v", count, time.Since(start))
+			}
+			return sendWithLatency(ctx, node)
+		})
+	})
+}
