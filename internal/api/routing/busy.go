@@ -5,14 +5,20 @@ import (
 	"net"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 )
 
-// isBusy reports whether the node has just dropped a handshake for lack of CPU time. Anybody on the path can
-// claim that, so it only keeps the failure from counting as an outage. The node is still asked last.
+// isBusy reports whether the node has just answered or dropped a handshake, and nothing since. A node whose kernel alone has accepted one may as
+// well be paused, so it is busy only beside a member that has just dropped one. Anybody on the path can claim
+// all that, so it only keeps a failure from counting as an outage. The node is still asked last.
 func (n *Node) isBusy() bool {
-	busyTime := n.busyTime.Load()
-	return busyTime != nil && time.Since(*busyTime) < DefaultQuorumTimeout
+	group, _ := topology.LocateNode(n.Number)
+	return isRecent(n.busyTime.Load()) || n.awaitsHandshake.Load() && isRecent(n.router.getGroup(group).alertTime.Load())
+}
+
+func isRecent(eventTime *time.Time) bool {
+	return eventTime != nil && time.Since(*eventTime) < DefaultQuorumTimeout
 }
 
 func (n *Node) dialListener(ctx context.Context, _, address string) (net.Conn, error) {
@@ -23,16 +29,28 @@ func (n *Node) dialListener(ctx context.Context, _, address string) (net.Conn, e
 	return busyAlertReader{connection, n}, nil
 }
 
-// busyAlertReader notices connlimit.BusyAlert, which is shorter than any encrypted record.
+// busyAlertReader follows the handshake. connlimit.BusyAlert is shorter than any encrypted record.
 type busyAlertReader struct {
 	net.Conn
 	node *Node
 }
 
+func (r busyAlertReader) Write(data []byte) (int, error) {
+	if connlimit.IsHandshakeRecord(data) {
+		r.node.awaitsHandshake.Store(true)
+	}
+	return r.Conn.Write(data)
+}
+
 func (r busyAlertReader) Read(buffer []byte) (int, error) {
 	size, err := r.Conn.Read(buffer)
-	if string(buffer[:size]) == connlimit.BusyAlert {
+	isAlert := string(buffer[:size]) == connlimit.BusyAlert
+	if r.node.awaitsHandshake.Swap(false) && size > 0 || isAlert {
 		r.node.busyTime.Store(new(time.Now()))
+	}
+	if isAlert {
+		group, _ := topology.LocateNode(r.node.Number)
+		r.node.router.getGroup(group).alertTime.Store(new(time.Now()))
 	}
 	return size, err
 }

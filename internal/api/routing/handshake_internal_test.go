@@ -15,7 +15,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // All listeners are busy. 3 send their alerts at once, and the others only after the call's timeout.
@@ -46,8 +45,5 @@ func TestLateHandshakesOfABusyGroupAreNoOutage(t *testing.T) {
 		}})
 		time.Sleep(time.Minute) // The probes end.
 	})
-	require.Contains(t, []apierror.Code{apierror.NoQuorum, apierror.Overloaded}, apierror.GetCode(err))
-	testenv.ExpectFailure(t, "New clients of a saturated group get `no_quorum`", func(t require.TestingT) {
-		require.Equal(t, apierror.Overloaded, apierror.GetCode(err), err)
-	})
+	require.Equal(t, apierror.Overloaded, apierror.GetCode(err), err)
 }

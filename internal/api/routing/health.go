@@ -38,10 +38,8 @@ func (n *Node) startProbe() {
 		ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
 		defer cancel()
 		// A node that does not serve stays silent, as does one that gives an error.
-		if response, err := n.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{}); response.GetIsServing() {
+		if response, _ := n.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{}); response.GetIsServing() {
 			n.recordAnswer()
-		} else if err == nil {
-			n.busyTime.Store(nil)
 		}
 		time.AfterFunc(failoverDelay, func() { n.isProbing.Store(false) })
 	}()

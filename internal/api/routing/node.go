@@ -45,8 +45,10 @@ type Node struct {
 	// silentSince is nil unless the node has answered nothing since a probe at that time, or since a failure, whose time is zero.
 	silentSince atomic.Pointer[time.Time]
 	isProbing   atomic.Bool
-	// busyTime is nil, or when the node's listener last dropped a handshake because it was busy.
+	// busyTime is nil unless the node has answered no request since it answered or dropped a handshake at that time.
 	busyTime atomic.Pointer[time.Time]
+	// awaitsHandshake is set from a TLS ClientHello until the next read from the node returns.
+	awaitsHandshake atomic.Bool
 	// fetchedVersion is the version of the last topology that the node has supplied.
 	fetchedVersion atomic.Uint64
 }
@@ -107,6 +109,7 @@ func (c httpClient) Do(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, cmp.Or(router.CheckOpen(), err)
 	}
+	c.node.busyTime.Store(nil)
 	if version, err := strconv.ParseUint(response.Header.Get(apiwire.TopologyVersionHeader), 10, 64); err == nil {
 		router.ObserveVersion(c.node, version)
 	}

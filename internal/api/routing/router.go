@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -72,6 +73,8 @@ type groupState struct {
 	budget retry.Budget
 	// crossGroupBudget is for the calls with NeedsOtherGroups.
 	crossGroupBudget retry.Budget
+	// alertTime is nil, or when a member last dropped a handshake because it was busy.
+	alertTime atomic.Pointer[time.Time]
 	// throttles maps a throttleID to its *throttle. It grows only with the credentials that the operator has signed.
 	throttles sync.Map
 	// mutex guards rosterCache and recovery, the last recovery order.

@@ -42,6 +42,9 @@ const BusyAlert = "\x15\x03\x03\x00\x02\x01\x5a"
 
 const handshakeRecordType = 0x16
 
+// IsHandshakeRecord reports whether data begins with an unencrypted TLS handshake record.
+func IsHandshakeRecord(data []byte) bool { return len(data) > 0 && data[0] == handshakeRecordType }
+
 // socket is a TCP or Unix connection.
 type socket interface {
 	net.Conn
@@ -112,7 +115,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	}
 	if !c.isAnswered.Load() {
 		if c.hasWaitedTooLong() {
-			if buffer[0] == handshakeRecordType {
+			if IsHandshakeRecord(buffer) {
 				_, _ = c.socket.Write([]byte(BusyAlert)) // The first write cannot block, and the connection is closed in any case.
 			}
 			c.evict()
