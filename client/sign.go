@@ -13,6 +13,7 @@ import (
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -64,6 +65,7 @@ func (s *Signature) EncodeDER() ([]byte, error) {
 // schemes sign a digest of 32 bytes. The signature has been verified under the
 // public key to which keyID is bound.
 func (c *Client) Sign(ctx context.Context, keyID string, message []byte, options SignOptions) (*Signature, error) {
+	processors.ReserveStack()
 	request, err := c.newSignRequest(keyID, message, options)
 	start := time.Now()
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
@@ -76,6 +77,9 @@ type ticketKey struct{}
 func (l *Limiter) LimitHandler(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !connlimit.GetConn(request.Context()).IsLimited() {
+			processors.ReserveStack()
+		}
 		if request.ContentLength > int64(l.MaxBodySize) {
 			// A write error means that the client has disconnected.
 			_ = errorWriter.Write(writer, request, apiwire.EncodeError(apierror.New(apierror.InvalidArgument,
