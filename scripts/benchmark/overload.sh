@@ -9,6 +9,9 @@
 # FLAGS go to `dilmun bench`, such as --scheme, --interface, --clients and --naive-attempts. --agent $socket selects an agent on the clients' CPUs.
 # After the scenario `generator typescript` they go to sdk/typescript/benchmark/load.ts, which `npm run build` compiles.
 # SERVER_CPUS and CLIENT_CPUS are lists for taskset. overload-cells.sh prints the scenarios of docs/performance.md.
+# The script enters its own network namespace, because a partition adds firewall rules.
+[[ -n ${IS_ISOLATED:-} ]] || IS_ISOLATED=1 exec unshare --map-root-user --net "$0" "$@"
+ip link set lo up
 source "$(dirname "$0")/common.sh"
 server_cpus=${SERVER_CPUS:-0,1} client_cpus=${CLIENT_CPUS:-2-7} surge_s=${SURGE_S:-5}
 
@@ -32,9 +35,10 @@ query_seconds() {
 
 print_seconds() { query_seconds '"  signed/refused/p99: " + (map("\(.count)/\(.refused)/\(.p99)") | join(" "))'; }
 
+# The first seconds build a backlog, and the last is served after the run.
 measure_capacity() {
-  run_bench main --rate "$1" --duration 5s "${@:2}" >/dev/null
-  capacity=$(query_seconds '.[1:4] | map(.count) | add / 3 | round')
+  run_bench main --rate "$1" --duration 7s "${@:2}" >/dev/null
+  capacity=$(query_seconds '.[3:6] | map(.count) | add / 3 | round')
   echo "  capacity: $capacity/s"
 }
 

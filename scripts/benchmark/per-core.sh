@@ -28,7 +28,7 @@ measure_saturated() {
 
 # measure_cost NAME SCHEME
 measure_cost() {
-  run_checked --scheme "$2" --rate 500 | jq --arg name "$1" '{"\($name), ms": .cpu_ms_per_signature, "\($name), SDK ms": .generator_cpu_ms_per_request, "\($name), refused": .refused_count}'
+  run_checked --scheme "$2" --rate 500 | jq --arg name "$1" '{"\($name), ms": .cpu_ms_per_signature, "\($name), generator ms": .generator_cpu_ms_per_request, "\($name), refused": .refused_count}'
 }
 
 measure_agent() {
