@@ -96,7 +96,7 @@ type session struct {
 	topology            atomic.Pointer[topology.Signed]
 	adoptionMutex       sync.Mutex
 	reservationFailures reservationFailures
-	// lookupQueues maps a group to its *admission.Queue.
+	// lookupQueues maps a group to its *lookupQueue.
 	lookupQueues sync.Map
 }
 
