@@ -14,7 +14,11 @@ func TestBacklogStartsAllProcessorsBesideBusyProcesses(t *testing.T) {
 	// The process gets half of a core.
 	runFor := func(duration time.Duration, hasBacklog func(index int) bool) int {
 		for index := range int(duration / sampleInterval) {
-			e.addBacklogSample(e.uptime+sampleInterval, hasBacklog(index))
+			runnableCount := uint64(minBacklogLength - 1)
+			if hasBacklog(index) {
+				runnableCount++
+			}
+			e.addBacklogSample(e.uptime+sampleInterval, runnableCount)
 			e.addSample(e.uptime+sampleInterval, e.cpuTime+sampleInterval/2, 0)
 		}
 		return e.getCount()

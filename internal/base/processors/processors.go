@@ -28,9 +28,11 @@ const (
 	minExcess = time.Millisecond
 	maxExcess = 25 * time.Millisecond
 	// Beside other busy processes, a saturated processor gets less than loadPercent. So all processors
-	// also run for backlogHoldTime after goroutines have waited in maxBacklogCount samples in a row.
-	maxBacklogCount = 5
-	backlogHoldTime = time.Second
+	// also run for backlogHoldTime after minBacklogLength goroutines have waited in maxBacklogCount samples in a row.
+	// A few wait at any load, because the caller has just passed work to a worker, and the messages of a round arrive together.
+	minBacklogLength = 8
+	maxBacklogCount  = 5
+	backlogHoldTime  = time.Second
 )
 
 var (
@@ -59,8 +61,8 @@ type estimator struct {
 }
 
 // addBacklogSample precedes addSample, once per sampleInterval. After a longer time the process was idle.
-func (e *estimator) addBacklogSample(uptime time.Duration, hasBacklog bool) {
-	if e.backlogCount++; !hasBacklog || uptime-e.backlogUptime > backlogHoldTime {
+func (e *estimator) addBacklogSample(uptime time.Duration, runnableCount uint64) {
+	if e.backlogCount++; runnableCount < minBacklogLength || uptime-e.backlogUptime > backlogHoldTime {
 		e.backlogCount = 0
 	}
 	if e.backlogUptime = uptime; e.backlogCount >= maxBacklogCount {
@@ -122,7 +124,7 @@ func sampleLoad(expectedTime time.Duration) {
 	isDue := uptime-load.backlogUptime >= sampleInterval
 	if isDue {
 		metrics.Read(backlogSample)
-		load.addBacklogSample(uptime, backlogSample[0].Value.Uint64() > 0)
+		load.addBacklogSample(uptime, backlogSample[0].Value.Uint64())
 	}
 	hasChanged := (expectedTime > 0 || callCount%sampleCallCount == 0 || isDue) && load.addSample(uptime, GetCPUTime(), expectedTime)
 	loadMutex.Unlock()
