@@ -41,7 +41,6 @@ type directClient struct {
 	connections [seat.Count]*clientConnection
 	// dialed holds the process that has yet to answer the client's dial of each seat.
 	dialed [seat.Count]*process
-	pacer  retry.RedialPacer
 	// hasHandshakes makes a connection cost round trips and CPU time, as in a load test. Without it, connecting takes no time.
 	hasHandshakes bool
 	// delays are added to the latency of each seat's connection, in both directions.
@@ -94,25 +93,16 @@ func (c *directClient) getConnection(index seat.Index) *clientConnection {
 	return nil
 }
 
-func (c *directClient) getConnectedSeats() seat.Set {
-	return seat.Full.Filter(func(index seat.Index) bool { return c.getConnection(index) != nil })
-}
-
 // maintainConnection dials a node whenever the client has no connection to its process, and no dial in progress. A handshake takes 3 round trips.
 func (c *directClient) maintainConnection(n *Node) {
 	g, delay := c.group, redialInterval
 	if p := n.process; p != nil && p != c.dialed[n.Seat] && c.getConnection(n.Seat) == nil && !g.BlockedFromClients.Has(n.Seat) {
-		if c.connections[n.Seat] != nil && !c.pacer.StartDial(n.Seat, c.getConnectedSeats(), g.GetWallTime()) {
-			g.ScheduleTask(retry.MinBackoff, func() { c.maintainConnection(n) })
-			return
-		}
-		handshakeTime, startedAt := 6*(g.Latency+c.delays[n.Seat]), g.now
+		handshakeTime := 6 * (g.Latency + c.delays[n.Seat])
 		delay, c.dialed[n.Seat] = delay+handshakeTime, p
 		p.AfterFunc(handshakeTime, func() {
 			p.runWork(new(workQueue), handshakeCost, func() {
 				c.dialed[n.Seat] = nil
 				c.connectNode(n)
-				c.pacer.EndDial(n.Seat, g.now-startedAt, c.getConnectedSeats(), g.GetWallTime(), g.Random.Float64)
 			})
 		})
 	}

@@ -10,7 +10,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
@@ -44,7 +43,6 @@ var errRefused = errors.New("the node refused the connection")
 // link keeps one connection to one member open.
 type link struct {
 	pool        *Pool
-	group       *group
 	coordinator *coordinator.Coordinator
 	node        int
 	seat        seat.Index
@@ -68,20 +66,9 @@ func (l *link) getAddress() string { return l.pool.config.GetTopology().GetMembe
 func (l *link) maintainConnection() {
 	ctx, reportDial := l.pool.ctx, sync.OnceFunc(func() { close(l.hasDialed) })
 	defer reportDial()
-	for interval, isRestarting := retry.MinBackoff, false; ctx.Err() == nil; {
-		if isRestarting && !l.group.pacer.StartDial(l.seat, l.group.getConnectedSeats(), time.Now()) {
-			_ = wait.Sleep(ctx, retry.MinBackoff) // The loop condition checks ctx.
-			continue
-		}
+	for interval := retry.MinBackoff; ctx.Err() == nil; {
 		startTime := time.Now()
 		needsSuccessor, err := l.openConnection()
-		var duration time.Duration
-		if err == nil {
-			duration = time.Since(startTime)
-		}
-		l.group.pacer.EndDial(l.seat, duration, l.group.getConnectedSeats(), time.Now(), rand.Float64)
-		// A member that is cut off must not delay the dials of others.
-		isRestarting = errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, transport.ErrBusy)
 		l.recordDial(err)
 		reportDial()
 		switch {

@@ -48,7 +48,6 @@ type Pool struct {
 type group struct {
 	coordinator  *coordinator.Coordinator
 	links        [seat.Count]*link
-	pacer        retry.RedialPacer
 	isUsed       atomic.Bool
 	startDialing func()
 	// isReady is closed once 4 members are connected, or each has been dialed. dialCount counts those first dials.
@@ -78,7 +77,7 @@ func (p *Pool) getGroup(number uint16) *group {
 		context.AfterFunc(p.ctx, g.coordinator.Close)
 		for index := range seat.Full.All() {
 			g.links[index] = &link{
-				pool: p, group: g, coordinator: g.coordinator,
+				pool: p, coordinator: g.coordinator,
 				node: topology.GetNodeNumber(number, index), seat: index, hasDialed: make(chan struct{}),
 			}
 		}
@@ -174,10 +173,9 @@ func (p *Pool) AnnounceBatch(request *auth.Request, size int) {
 }
 
 // GetConnectedSeats returns the members of a group that have accepted the credential.
-func (p *Pool) GetConnectedSeats(group uint16) seat.Set { return p.getGroup(group).getConnectedSeats() }
-
-func (g *group) getConnectedSeats() seat.Set {
-	return seat.Full.Filter(func(index seat.Index) bool { return g.links[index].stream.Load() != nil })
+func (p *Pool) GetConnectedSeats(group uint16) seat.Set {
+	links := &p.getGroup(group).links
+	return seat.Full.Filter(func(index seat.Index) bool { return links[index].stream.Load() != nil })
 }
 
 // GetDegradedSeats returns the members of a group that ignore pings, have lost their connection or report that they are degraded.
