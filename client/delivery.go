@@ -122,14 +122,21 @@ func (c *Client) pollMember(ctx context.Context, node int, document *topology.Si
 		return held.HasStored(document) && !slices.ContainsFunc(document.Orders, func(order topology.SignedOrder) bool { return !slices.Contains(held.OrderIDs, order.ID) })
 	}
 	var refusal error
+	hasTimedOut := false
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
 		select {
 		case slots <- struct{}{}:
 		case <-ctx.Done():
 			return
 		}
+		startTime := time.Now()
 		receipt := c.fetchReceipt(ctx, node, request, isStored)
 		<-slots
+		// One timeout shows no outage: the document itself makes every node of a host busy at once.
+		if receipt.Err != nil && time.Since(startTime) >= c.options.Timeout && !hasTimedOut {
+			hasTimedOut = true
+			continue
+		}
 		if code := apierror.GetCode(receipt.Err); receipt.Err == nil || code == apierror.Conflict || code == apierror.PermissionDenied {
 			request = &dilmunv1.PushTopologyRequest{IsQuery: true}
 			// The member takes the orders and revocations of a document whose body it refuses.

@@ -27,6 +27,12 @@ func (b *busyReceiptBackend) SyncTopology(ctx context.Context) (topology.Receipt
 	return b.Backend.SyncTopology(ctx)
 }
 
+func TestOrderWaitsForBusyMembers(t *testing.T) {
+	cluster := apitest.StartCluster(t, 1, func(config *apiserver.Config) { config.Backend = &busyReceiptBackend{Backend: config.Backend} })
+	_, err := cluster.NewClient(client.Options{}).PushTopology(t.Context(), cluster.Nodes[0].GetTopology().Document)
+	require.NoError(t, err)
+}
+
 func TestLargeOrderWaitsForBusyMembers(t *testing.T) {
 	cluster := apitest.StartCluster(t, 1, func(config *apiserver.Config) { config.Backend = &busyReceiptBackend{Backend: config.Backend} })
 	sdk := cluster.NewClient(client.Options{})

@@ -36,7 +36,7 @@ type ID struct {
 
 // Signed is a topology with the document that proves it.
 type Signed struct {
-	// Topology is the signed body, with the effect of the revocations and of Orders.
+	// Topology is the signed body, with the effect of the revocations and of Orders. Other values share it: call Clone before a change.
 	*Topology
 	// Document is the JSON that is stored and passed on.
 	Document []byte
