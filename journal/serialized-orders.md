@@ -31,6 +31,17 @@ A test found one more fault: two readmissions of a former machine overrode a con
 No log can confirm its replacements, so the root certifies them as a version. One recovery order then names the copied snapshot, and a key recovery for that snapshot's roster, which counts the replacements as applied.
 As two orders they fail: the holder of the copy takes itself for the machine that it replaces. A new group in its place was rejected, because the hash of a name selects a group number for good.
 
+## Lost shards
+
+A group with fewer than 4 shares of a shard stayed `repairing`, never compacted its log, and refused every plain replacement. `fleet declare-shards-lost` marks the shard's epoch, so its next refresh ends the mark.
+
+| rejected | why |
+| --- | --- |
+| No order: a member is current if nothing can be repaired | 4 unmounted volumes look the same, and a replacement would then erase one of the other shares. |
+| A part of `fleet recover --allow-no-shares` | A shard is also lost without a recovery, and members without a log cannot list what they lack. |
+| Skipping the share check while fewer than 4 members report the shard | A review's counterexample: the fourth volume returns, its node reboots, and another holder is replaced. So 4 members must report that they lack it. |
+| Comparing the shard's last record with the order's index for good | Indexes go backwards in a recovery. |
+
 ## Evidence
 
 | check | result |
@@ -83,7 +94,6 @@ Rows 25, 31, 39, 40, 42 and 65 keep their tests, which must pass. The others hav
 
 - The source for orders grew by about 1,600 lines, against a target of 2,000 fewer. Certification and the orders' merge rules outweigh the deleted resolutions. The manifest's bookkeeping of former machines (`follow.go`, `former.go`, `reversal.go`) and the parsers of earlier releases stay.
 - `scripts/benchmark/orders.sh` has run only on 21 nodes. Its defaults measure a lost region and a power cut on 280, and `orders.sh 1001 0` the time of an order on 1,001.
-- No order marks a shard as lost, so a group that lacks one stays `repairing`.
 - A withdrawal loses against a replacement that 4 members have signed. Its command then fails, and a second `--withdraw` reverses the replacement.
 - After a recovery or a move of the root, a revocation waits for a group that has never started, because the record of its start may be lost.
 - A move of the root discards a version that only the former root has, unless that returns first.

@@ -30,6 +30,8 @@ type fleetCommand struct {
 	ResumeSigning fleetResumeSigningCommand `cmd:"" help:"Let a group sign again after a recovery from snapshots."`
 	ResumeErasure fleetResumeErasureCommand `cmd:"" help:"Erase deleted keys again after a conflict or the loss of a log."`
 
+	DeclareShardsLost fleetDeclareShardsLostCommand `cmd:"" help:"Give up the shards that 4 members lack, so that their group becomes current again."`
+
 	Submit       fleetSubmitCommand       `cmd:"" help:"Complete the proposed order with the operators' approvals."`
 	SetOperators fleetSetOperatorsCommand `cmd:"" help:"Replace the operators who approve orders."`
 	MoveRoot     fleetMoveRootCommand     `cmd:"" help:"Let another group certify the topology, if the root cannot return."`

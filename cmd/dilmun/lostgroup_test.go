@@ -16,7 +16,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func getChunkDirectory(t *testing.T, configPath string) string {
@@ -114,8 +113,12 @@ func TestNewMachinesTakeTheNamesOfALostGroup(t *testing.T) {
 		f.backend.signAndVerify(key, key.PublicKey, "")
 	}
 	f.requireFailure("group 1 lacks the shares of its group key", "fleet move-root 1")
-	state := f.getStatus().Nodes[seat.Count].State
-	testenv.ExpectFailure(t, "A group with a lost shard is never current", func(t require.TestingT) { require.Equal(t, client.NodeCurrent, state) })
+	require.Equal(t, client.NodeRepairing, f.getStatus().Nodes[seat.Count].State)
+	f.runOrder("fleet declare-shards-lost --group 1")
+	f.runCommand("fleet wait --all")
+	f.runCommand("node drain 7")
+	require.Contains(t, f.runCommand("status"), "shards of group 1 are declared lost")
+	f.requireFailure("group 1 lacks the shares of its group key", "fleet move-root 1")
 }
 
 func TestFormerMachinesReturnAfterAFalseLoss(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 )
@@ -205,4 +206,36 @@ func (c *fleetResumeErasureCommand) Run(ctx context.Context, session *operatorSe
 		return err
 	}
 	return session.pushOrder(ctx, object{"groups": c.Groups}, fmt.Sprintf("Groups %v erase the shares of their deleted keys again.", c.Groups))
+}
+
+type fleetDeclareShardsLostCommand struct {
+	Groups []int `name:"group" required:"" placeholder:"G" help:"The groups whose missing shard files cannot be mounted or put back."`
+}
+
+func (c *fleetDeclareShardsLostCommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := session.validateGroups(c.Groups); err != nil {
+		return err
+	}
+	orders, shardCount := map[int]topology.LostShards{}, 0
+	if err := wait.Retry(ctx, recoveryPlanTimeout, recoveryPollInterval, func() error {
+		groups, err := session.fetchRecoveryStatus(ctx)
+		for _, group := range c.Groups {
+			if err != nil {
+				break
+			} else if orders[group] = groups[group].PlanLostShards(); len(orders[group].Shards) == 0 {
+				err = fmt.Errorf("no %d members of group %d are repairing and lack the same shard; start or replace its other members, and check `dilmun status`", seat.Threshold, group)
+			}
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	for _, order := range orders {
+		shardCount += len(order.Shards)
+	}
+	if err := session.DeclareShardsLost(orders); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{"groups": c.Groups, "shard_count": shardCount},
+		fmt.Sprintf("%d shards of groups %v are declared lost. A shard's keys sign again if 4 of its shares return.", shardCount, c.Groups))
 }

@@ -100,6 +100,9 @@ func formatGroupNote(group fleetstatus.Group) (note string) {
 	if group.IsRateLimited() {
 		note += fmt.Sprintf("\nIn the last minute a credential exceeded its rate limit in group %d.\n", group.Group)
 	}
+	if group.LostShardCount > 0 {
+		note += fmt.Sprintf("\n%d of the %d shards of group %d are declared lost. Their keys do not sign.\n", group.LostShardCount, group.ShardCount, group.Group)
+	}
 	if group.HasMixedVersions {
 		note += fmt.Sprintf("\nGroup %d has members of different wire versions, which cannot work together. Finish its upgrade.\n", group.Group)
 	}

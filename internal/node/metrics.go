@@ -99,6 +99,7 @@ func (w metricWriter) writeStatus(status *member.Status, self seat.Index) {
 	w.writeGauge("topology_version", "Version of the topology in use.", float64(status.TopologyVersion))
 	w.writeGauge("roster_version", "Changes of member keys since the group was created.", float64(status.Roster.Version))
 	w.writeGauge("shards", "Shards of the group.", float64(status.ShardCount))
+	w.writeGauge("lost_shards", "Shards that are declared lost.", float64(status.Recovery.LostShardCount))
 	w.writeGauge("name_limit_ratio", "Size of the group's labels and request IDs, as a part of the size from which it accepts no new one.", status.NameLimitRatio)
 	w.writeGauge("full", "1 if the group has reached its limit of shards or memory, and generates no further keys.", convertBool(status.IsFull))
 	w.writeGauge("keys", "Assigned keys of the group.", float64(status.KeyCount))

@@ -10,8 +10,9 @@ import (
 
 // ShardOverview holds what a member needs to know about all shards in each iteration, so that it need not visit them.
 type ShardOverview struct {
-	// OldestRefreshMS is the lowest Shard.RefreshedAtMS, or math.MaxInt64 without a shard.
+	// OldestRefreshMS is the lowest Shard.RefreshedAtMS, or math.MaxInt64 without a shard. It omits the lost shards, which LostCount counts.
 	OldestRefreshMS int64
+	LostCount       int
 	// urgencyMask has the bit of each shard's Urgency.
 	urgencyMask uint
 	// KeyCount is the sum of keyCounts, which has the number of records of each shard.
@@ -26,7 +27,11 @@ func (s *State) GetShardOverview() *ShardOverview {
 	if s.overview == nil || s.overview.index != s.Index {
 		o := &ShardOverview{OldestRefreshMS: math.MaxInt64, keyCounts: make([]int, len(s.Shards)), index: s.Index}
 		for number, shard := range s.Shards {
-			o.OldestRefreshMS, o.urgencyMask = min(o.OldestRefreshMS, shard.RefreshedAtMS), o.urgencyMask|1<<shard.Urgency
+			if shard.IsLost() {
+				o.LostCount++
+			} else {
+				o.OldestRefreshMS, o.urgencyMask = min(o.OldestRefreshMS, shard.RefreshedAtMS), o.urgencyMask|1<<shard.Urgency
+			}
 			o.updateKeyCount(uint32(number), shard)
 		}
 		s.overview = o

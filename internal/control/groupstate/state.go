@@ -107,6 +107,8 @@ type Shard struct {
 	Bindings keyring.Bindings `cbor:"28,keyasint,omitempty"`
 	// ReplacedEpochs holds, by seat, Epoch at the seat's last replacement.
 	ReplacedEpochs [seat.Count]uint64 `cbor:"70,keyasint,omitzero"`
+	// LostEpoch is Epoch at the last order that declared the shard lost.
+	LostEpoch uint64 `cbor:"380,keyasint,omitempty"`
 	// ShareClaims is nil unless a member has claimed shares of a later epoch.
 	ShareClaims *ShareClaims `cbor:"71,keyasint,omitempty"`
 	// AssignmentIndex is the last entry that gave a free slot to a creation.

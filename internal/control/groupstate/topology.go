@@ -124,6 +124,7 @@ func (s *State) prepareTopology(command *Command) (func(), error) {
 		s.resumeErasure(next.Topology)
 		s.recordCheckpoint(next.Topology)
 		s.applyRecovery(next.Topology)
+		s.markLostShards(next.Groups[s.Scope.Group].LostShards)
 		if order, logged := next.Groups[s.Scope.Group].KeyRestore, s.getLoggedGroup().KeyRestore; order != nil && (logged == nil || !slices.Equal(order.Data, logged.Data) ||
 			next.Groups[s.Scope.Group].RestoreSerial != s.getLoggedGroup().RestoreSerial) {
 			s.restoreKeys(order)

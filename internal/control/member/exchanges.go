@@ -17,7 +17,7 @@ func (m *Member) buildRefreshView() *refresh.View {
 		State: m.state, Settings: m.topology.Settings, Now: m.getUptime(), GroupTimeMS: m.groupClock.EstimateTimeMS(m.getUptime()),
 		Live: m.getLiveSeats(), Unstable: m.peers.getUnstable(m.getLiveSeats()), FilterHolders: m.filterHolders,
 		Omitted:         m.supervisor.GetDueOmissions(m.getUptime()),
-		IsRepairRunning: m.peers.getReachable().Filter(func(i seat.Index) bool { return len(m.peers.rows[i].Missing) > 0 }) != 0,
+		IsRepairRunning: m.peers.getReachable().Filter(m.hasAllShards) != m.peers.getReachable(),
 		LostPredecessors: seat.Full.Filter(func(i seat.Index) bool {
 			return m.topology.getOrders(i).Replacement.WasLost || m.state.Seats[i].WasAbandoned
 		}),

@@ -2,7 +2,6 @@ package member
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
@@ -164,12 +163,7 @@ func (m *Member) getConnectivity(index seat.Index) Connectivity {
 		return m.peers.rows[index].Connectivity
 	}
 	live := m.getLiveSeats()
-	complete := live.Filter(func(i seat.Index) bool {
-		if i == m.config.Seat {
-			return !m.vault.HasMissing()
-		}
-		return len(m.peers.rows[i].Missing) == 0
-	})
+	complete := live.Filter(m.hasAllShards)
 	own := Connectivity{LiveCount: min(live.GetSize(), seat.Threshold+1), CompleteCount: min(complete.GetSize(), seat.Threshold+1)}
 	own.LinkCount, own.StableLinkCount = m.peers.links.countLinks(m.getUptime())
 	return own
@@ -181,14 +175,4 @@ func (m *Member) isBetterConnected(candidate, leader seat.Index) bool {
 	offered, current := m.getConnectivity(candidate), m.getConnectivity(leader)
 	order := cmp.Or(cmp.Compare(offered.LiveCount, current.LiveCount), cmp.Compare(offered.CompleteCount, current.CompleteCount))
 	return offered.LiveCount >= seat.Threshold && (order > 0 || order == 0 && m.hasMoreLinks(candidate, leader))
-}
-
-// filterHolders returns the seats that do not report the shard as missing.
-func (m *Member) filterHolders(seats seat.Set, shard uint32) seat.Set {
-	return seats.Filter(func(i seat.Index) bool {
-		if i == m.config.Seat {
-			return !m.vault.IsMissing(shard)
-		}
-		return !slices.Contains(m.peers.rows[i].Missing, shard)
-	})
 }

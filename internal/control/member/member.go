@@ -265,7 +265,7 @@ func (m *Member) isDue(dueAt *time.Duration, interval time.Duration) bool {
 // IsIdle reports whether the next Tick may wait for IdleTickInterval. Timer wake-ups
 // are most of an idle node's CPU time.
 func (m *Member) IsIdle() bool {
-	return m.replica != nil && m.log.IsIdle() && m.describeLogs().GetPeersAhead() == 0 && !m.vault.HasMissing() && m.vault.CountHeldShards() == 0 &&
+	return m.replica != nil && m.log.IsIdle() && m.describeLogs().GetPeersAhead() == 0 && m.hasAllShards(m.config.Seat) && m.vault.CountHeldShards() == 0 &&
 		!m.keys.IsRotating() && !m.scrubber.isRequested() && !m.hasShareQuery() && !m.state.NeedsNewMemberKey(m.config.Seat) &&
 		m.requests.IsEmpty() && (m.leadership == nil || len(m.leadership.drivers) == 0 && !m.leadership.collector.IsRunning())
 }

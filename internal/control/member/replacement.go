@@ -44,12 +44,14 @@ func (m *Member) advanceScrubRound() bool {
 		m.multicastMessage(remaining&^reporters, &Message{ScrubRequest: new(round.request)})
 	}
 	for number, shard := range m.state.Shards {
-		holders := m.filterHolders(reporters, uint32(number)).Filter(func(i seat.Index) bool {
-			report := round.reports[i]
-			_, isMissing := slices.BinarySearch(report.Missing, uint32(number))
-			return !isMissing && report.SettledIndex >= min(shard.RecordIndex, round.index)
+		lacking := reporters.Filter(func(i seat.Index) bool {
+			_, isMissing := slices.BinarySearch(round.reports[i].Missing, uint32(number))
+			return isMissing
 		})
-		if holders.GetSize() < seat.Threshold {
+		holders := m.filterHolders(reporters&^lacking, uint32(number)).Filter(func(i seat.Index) bool {
+			return round.reports[i].SettledIndex >= min(shard.RecordIndex, round.index)
+		})
+		if !m.passesShareCheck(uint32(number), holders, lacking) {
 			return false
 		}
 	}
@@ -115,10 +117,10 @@ func (m *Member) canSpareReplacedSeats() bool {
 	return !m.needsShareCheck() || m.listShardsBelowThreshold(m.getRemainingSeats()) == nil
 }
 
-// listShardsBelowThreshold returns up to maxListedShardCount of the shards that fewer than 4 of seats hold.
+// listShardsBelowThreshold returns up to maxListedShardCount of the shards that fail the share check if only seats remain.
 func (m *Member) listShardsBelowThreshold(seats seat.Set) (shards []uint32) {
 	for number := range uint32(len(m.state.Shards)) {
-		if len(shards) < maxListedShardCount && m.filterHolders(seats, number).GetSize() < seat.Threshold {
+		if holders := m.filterHolders(seats, number); len(shards) < maxListedShardCount && !m.passesShareCheck(number, holders, seats&^holders) {
 			shards = append(shards, number)
 		}
 	}

@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/memberkey"
@@ -55,6 +56,7 @@ func (m *Member) buildStatus() Status {
 	status.ShardCount, status.OldestShareAge, status.RetainedBytes = len(m.state.Shards), m.getOldestShareAge(), m.store.GetRetainedBytes()
 	status.KeyCount, status.IsFull, status.NameLimitRatio = m.state.GetShardOverview().KeyCount, m.state.IsFull(), m.state.GetNameLimitRatio()
 	status.SpareEd25519Keys, status.SpareSecp256k1Keys = m.state.CountFreeSlots(curve.Ed25519), m.state.CountFreeSlots(curve.Secp256k1)
+	status.Recovery.LostShardCount = m.state.GetShardOverview().LostCount
 	status.StalledPeers = m.getStalledPeers()
 	status.Counters.AppliedEpochs += m.vault.AppliedEpochs
 	return status
@@ -63,7 +65,7 @@ func (m *Member) buildStatus() Status {
 func (m *Member) getOwnStatus() SeatStatus {
 	status := SeatStatus{State: StateRejoining}
 	if m.replica != nil {
-		epochCount, repairCount := m.vault.CountPendingEpochs(), len(m.vault.ListMissing())+len(m.vault.ListUnregistered())
+		epochCount, repairCount := m.vault.CountPendingEpochs(), len(m.listNeededShards())+len(m.vault.ListUnregistered())
 		status.PendingUpdates = epochCount + m.vault.CountHeldShards() + repairCount
 		lag, unrefutedLag := m.fetcher.GetLag(m.describeLogs()), m.getUnrefutedLag()
 		switch {
@@ -185,6 +187,9 @@ func (m *Member) explainState(state State, claim *recovery.Status) (waitingFor s
 	case !m.IsProven():
 		return "the certification of the log's last entries", recovery.RemedyNone, 0
 	case m.listUnrepairableShards() != nil:
+		if state == StateRepairing {
+			claim.MissingShards = slices.DeleteFunc(m.listNeededShards(), m.vault.HasLaterFile)
+		}
 		return fmt.Sprintf("%d other members that hold shards %v", seat.Threshold, m.listUnrepairableShards()), recovery.RemedyMissingShards, 0
 	case m.isBackfillPending() && m.getBackfillSources()&m.peers.getReachable() != 0:
 		return "the rest of the retained log", recovery.RemedyNone, 0
@@ -206,17 +211,6 @@ func (m *Member) findUnloggedLosses() (lost seat.Set) {
 	return lost
 }
 
-// listUnrepairableShards returns up to maxListedShardCount of the missing shards that too few reachable peers hold.
-func (m *Member) listUnrepairableShards() (shards []uint32) {
-	intact := m.authority.getIntactPeers()
-	for _, number := range m.vault.ListMissing() {
-		if len(shards) < maxListedShardCount && m.filterHolders(intact, number).GetSize() < seat.Threshold {
-			shards = append(shards, number)
-		}
-	}
-	return shards
-}
-
 func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 	var alerts []Alert
 	raise := func(name AlertName, affected seat.Set, format string) {
@@ -236,7 +230,7 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 	if m.replica == nil {
 		return alerts
 	}
-	neglected := (m.supervisor.GetNeglectedSeats(m.getUptime()) & m.peers.seats & m.getSeatsRunningAt(m.getClockMS())).Filter(func(i seat.Index) bool { return len(m.peers.rows[i].Missing) == 0 })
+	neglected := (m.supervisor.GetNeglectedSeats(m.getUptime()) & m.peers.seats & m.getSeatsRunningAt(m.getClockMS())).Filter(m.hasAllShards)
 	raise(AlertMemberOmitted, m.supervisor.GetOmittedSeats(m.getUptime())|neglected, "nodes %v are live, but their key rotation is stalled or the leader leaves them out")
 	raise(AlertLogConflict, m.getForkedPeers(), "nodes %v report a certified log that conflicts with this node's")
 	alerts = append(alerts, m.listRecoveryAlerts()...)

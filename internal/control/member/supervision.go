@@ -38,7 +38,7 @@ func (m *Member) getCurrentSeats() seat.Set {
 	}
 	return m.getSeatsConnectedAt(m.getClockMS()).Filter(func(i seat.Index) bool {
 		if i == m.config.Seat {
-			return !m.vault.HasMissing() && m.vault.CountPendingEpochs() <= 1
+			return m.hasAllShards(i) && m.vault.CountPendingEpochs() <= 1
 		}
 		return m.peers.rows[i].State == StateCurrent
 	})
@@ -55,11 +55,11 @@ func (m *Member) superviseLeader() {
 		connected, oldKeys := m.getSeatsConnectedAt(m.getClockMS()), m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings))
 		conditions.DueRotations, conditions.OwnDueRotation = connected&oldKeys, seat.NewSet(m.config.Seat)&oldKeys
 		// Each member's word counts only for itself here. Its State also depends on what a corrupt peer claims.
-		conditions.Current = connected.Filter(func(i seat.Index) bool {
+		conditions.Current = connected.Filter(m.hasAllShards).Filter(func(i seat.Index) bool {
 			if i == m.config.Seat {
-				return !m.vault.HasMissing() && m.settledIndex >= m.state.TickIndex
+				return m.settledIndex >= m.state.TickIndex
 			}
-			return len(m.peers.rows[i].Missing) == 0 && m.peers.rows[i].SettledIndex >= m.state.TickIndex
+			return m.peers.rows[i].SettledIndex >= m.state.TickIndex
 		})
 	}
 	if leader, ok := m.log.GetLeader(); ok && conditions.Current.Has(m.config.Seat) {

@@ -24,7 +24,7 @@ func (m *Member) sendReport(leader seat.Index, tickIndex uint64) {
 	if m.hasUnloggedRecovery() && m.state.HasDueDelay(clockMS) {
 		return
 	}
-	report := &groupstate.Report{Seat: m.config.Seat, TickIndex: tickIndex, SettledIndex: m.settledIndex, ClockMS: clockMS, HasMissingShards: m.vault.HasMissing()}
+	report := &groupstate.Report{Seat: m.config.Seat, TickIndex: tickIndex, SettledIndex: m.settledIndex, ClockMS: clockMS, HasMissingShards: !m.hasAllShards(m.config.Seat)}
 	report.HasConflict, report.WasRolledBack = m.getForkedPeers() != 0 || m.hasUnloggedConflict(), m.wasRolledBack()
 	report.Signature = m.signAsMember(report.ComputeDigest(m.scope))
 	m.sendMessage(leader, &Message{Report: report})

@@ -84,6 +84,11 @@ type Status struct {
 	// SnapshotTopology is the document whose checkpoint verifies the log of a member without a quorum, if the present one does not.
 	SnapshotTopology string `cbor:"110,keyasint,omitempty" json:"-"`
 
+	// MissingShards is empty unless the member is repairing, and too few peers hold some shard. It omits the lost shards, and those with a file of a later epoch.
+	MissingShards []uint32 `cbor:"380,keyasint,omitempty" json:"-"`
+	// LostShardCount is the number of shards that are declared lost.
+	LostShardCount int `cbor:"381,keyasint,omitempty"`
+
 	// Unmerged holds the seats whose logs may have entries that this member lacks: abandoned ones that have not returned, and conflicting ones.
 	Unmerged seat.Set `cbor:"19,keyasint,omitempty"`
 	// IsErasureHeld is true if some shard erases no deleted key until an order.

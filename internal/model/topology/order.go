@@ -25,6 +25,7 @@ const (
 	// OrderResumeSigning names the last recovery, and ends the hold of no later or rival one.
 	OrderResumeSigning OrderKind = "resume_signing"
 	OrderResumeErasure OrderKind = "resume_erasure"
+	OrderLostShards    OrderKind = "lost_shards"
 	OrderKeyRecovery   OrderKind = "key_recovery"
 	OrderKeyRestore    OrderKind = "key_restore"
 )
@@ -43,6 +44,7 @@ type Order struct {
 	BootID      BootID             `json:"boot_id,omitempty"`
 	Recovery    Recovery           `json:"recovery,omitzero"`
 	KeyRecovery roster.KeyRecovery `json:"key_recovery,omitzero"`
+	LostShards  LostShards         `json:"lost_shards,omitzero"`
 	KeyRestore  KeyRestore         `json:"key_restore,omitzero"`
 }
 
@@ -57,6 +59,7 @@ func (o *Order) validateFields(groupCount int) error {
 		return validateAddresses(o.PeerAddress, o.APIAddress)
 	case (o.Kind == OrderRecovery || o.Kind == OrderResumeSigning) && o.Serial == o.Recovery.Serial:
 		return o.Recovery.validateSeats()
+	case o.Kind == OrderLostShards && o.Serial == o.LostShards.Serial:
 	case !slices.Contains([]OrderKind{OrderAdmission, OrderIntact, OrderResumeErasure, OrderKeyRecovery, OrderKeyRestore}, o.Kind):
 		return fmt.Errorf("the order has the unknown kind %q, or two serials", o.Kind)
 	}
@@ -106,6 +109,8 @@ func (o *Order) isCoveredBy(g *Group) bool {
 		return o.Serial < g.Recovery.Serial || o.Recovery == g.Recovery && !g.IsSigningHeld || o.Serial == g.Recovery.Serial && g.Recovery.HasRival && !o.Recovery.HasRival
 	case OrderResumeErasure:
 		return o.Serial <= g.ErasureSerial
+	case OrderLostShards:
+		return o.Serial <= g.LostShards.Serial
 	case OrderKeyRecovery:
 		return o.Serial <= g.KeyRecoverySerial && slices.Contains(g.KeyRecoveries, o.KeyRecovery)
 	default:
@@ -145,6 +150,8 @@ func (o *Order) applyTo(g *Group) {
 		g.IsSigningHeld = g.IsSigningHeld && o.Recovery != g.Recovery
 	case OrderResumeErasure:
 		g.ErasureSerial = o.Serial
+	case OrderLostShards:
+		g.LostShards = o.LostShards
 	case OrderKeyRecovery:
 		others := slices.DeleteFunc(slices.Clone(g.KeyRecoveries), func(other roster.KeyRecovery) bool { return other == o.KeyRecovery })
 		if o.Serial > g.KeyRecoverySerial {
@@ -172,6 +179,8 @@ func (o *Order) IsInEffect(t *Topology) bool {
 		return o.Recovery.IsSameOrder(g.Recovery)
 	case OrderResumeSigning:
 		return !g.IsSigningHeld
+	case OrderLostShards:
+		return o.LostShards.IsEqual(g.LostShards)
 	case OrderKeyRestore:
 		// A body that has dropped the data does not tell which order had the serial.
 		return g.RestoreSerial == o.Serial && g.KeyRestore != nil && bytes.Equal(g.KeyRestore.Data, o.KeyRestore.Data)
@@ -220,6 +229,7 @@ func DeriveOrders(previous, next *Topology) (orders []Order) {
 		addOrder(after.Recovery != before.Recovery, Order{Kind: OrderRecovery, Serial: after.Recovery.Serial, Recovery: after.Recovery})
 		addOrder(before.IsSigningHeld && !after.IsSigningHeld, Order{Kind: OrderResumeSigning, Serial: after.Recovery.Serial, Recovery: after.Recovery})
 		addOrder(after.ErasureSerial != before.ErasureSerial, Order{Kind: OrderResumeErasure, Serial: after.ErasureSerial})
+		addOrder(!after.LostShards.IsEqual(before.LostShards), Order{Kind: OrderLostShards, Serial: after.LostShards.Serial, LostShards: after.LostShards})
 		if !slices.Equal(before.KeyRecoveries, after.KeyRecoveries) && len(after.KeyRecoveries) > 0 {
 			addOrder(true, Order{Kind: OrderKeyRecovery, Serial: before.KeyRecoverySerial + 1, KeyRecovery: after.KeyRecoveries[len(after.KeyRecoveries)-1]})
 		}
@@ -243,6 +253,9 @@ func (g *Group) KeepOrders(other *Group) (hasChanged bool) {
 	}
 	if missing := other.ListNewKeyRecoveries(g); len(missing) > 0 {
 		g.KeyRecoveries, g.KeyRecoverySerial, hasChanged = slices.Concat(g.KeyRecoveries, missing), max(g.KeyRecoverySerial, other.KeyRecoverySerial), true
+	}
+	if other.LostShards.Serial > g.LostShards.Serial {
+		g.LostShards, hasChanged = other.LostShards, true
 	}
 	if other.ErasureSerial > g.ErasureSerial {
 		g.ErasureSerial, hasChanged = other.ErasureSerial, true

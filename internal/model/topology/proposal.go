@@ -156,7 +156,7 @@ func (r *Review) verifyDraft() error {
 }
 
 func (g *Group) listSerials() []uint64 {
-	serials := []uint64{g.Recovery.Serial, g.ErasureSerial, g.RestoreSerial, g.KeyRecoverySerial}
+	serials := []uint64{g.Recovery.Serial, g.ErasureSerial, g.LostShards.Serial, g.RestoreSerial, g.KeyRecoverySerial}
 	for _, member := range g.Members {
 		serials = append(serials, max(member.AdmissionSerial, member.ReadmitSerial), member.IntactSerial, member.Replacement.Serial, member.Replacement.Revision)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -57,6 +58,19 @@ func (r *Recovery) validateSeats() error {
 // GetNamedSeats returns the seats that have a boot ID.
 func (r *Recovery) GetNamedSeats() seat.Set {
 	return seat.Full.Filter(func(i seat.Index) bool { return r.BootIDs[i] != 0 })
+}
+
+// LostShards is the order that lets a group work without the shards of which fewer than 4 shares remain. It erases nothing.
+type LostShards struct {
+	Serial uint64   `json:"serial"`
+	Shards []uint32 `json:"shards"`
+	// Index is that of the log in which they were missing. The order spares a shard with a later record.
+	Index uint64 `json:"index"`
+}
+
+// IsEqual compares all fields.
+func (l LostShards) IsEqual(other LostShards) bool {
+	return l.Serial == other.Serial && l.Index == other.Index && slices.Equal(l.Shards, other.Shards)
 }
 
 // KeyRestore gives a group the keys and names that only a lost branch of its log has.

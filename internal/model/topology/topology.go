@@ -113,6 +113,8 @@ type Group struct {
 	IsSigningHeld bool `json:"signing_held,omitempty"`
 	// ErasureSerial is incremented to end the group's erasure holds.
 	ErasureSerial uint64 `json:"erasure_serial,omitempty"`
+	// LostShards is the last such order. Clones share its list.
+	LostShards LostShards `json:"lost_shards,omitzero"`
 	// RestoreSerial and KeyRecoverySerial count the orders for KeyRestore and KeyRecoveries.
 	RestoreSerial     uint64 `json:"restore_serial,omitempty"`
 	KeyRecoverySerial uint64 `json:"key_recovery_serial,omitempty"`

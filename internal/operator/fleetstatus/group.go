@@ -34,6 +34,7 @@ type Group struct {
 	// Leader is the node that leads by its own report and that of most others, or -1.
 	Leader             int `json:"leader"`
 	ShardCount         int `json:"shard_count"`
+	LostShardCount     int `json:"lost_shard_count,omitempty"`
 	KeyCount           int `json:"key_count"`
 	SpareEd25519Keys   int `json:"spare_ed25519_keys"`
 	SpareSecp256k1Keys int `json:"spare_secp256k1_keys"`
@@ -127,7 +128,7 @@ func findLeader(answers []client.NodeStatus) int {
 func summarizeGroup(members []client.NodeStatus) Group {
 	answers := listAnswers(members)
 	group := Group{Group: members[0].Group, ReachableCount: len(answers), Leader: findLeader(answers), HasAllResults: hasAllResults(members, answers)}
-	var shardCounts, keyCounts, spareEd25519Counts, spareSecp256k1Counts []int
+	var shardCounts, lostShardCounts, keyCounts, spareEd25519Counts, spareSecp256k1Counts []int
 	var shareAges []time.Duration
 	for _, member := range answers {
 		group.HasMixedVersions = group.HasMixedVersions || member.WireVersion != answers[0].WireVersion
@@ -141,10 +142,11 @@ func summarizeGroup(members []client.NodeStatus) Group {
 		}
 		if member.ShardCount > 0 {
 			shardCounts, keyCounts, shareAges = append(shardCounts, member.ShardCount), append(keyCounts, member.KeyCount), append(shareAges, member.OldestShareAge)
+			lostShardCounts = append(lostShardCounts, member.Recovery.LostShardCount)
 			spareEd25519Counts, spareSecp256k1Counts = append(spareEd25519Counts, member.SpareEd25519Keys), append(spareSecp256k1Counts, member.SpareSecp256k1Keys)
 		}
 	}
-	group.ShardCount, group.KeyCount = seat.SelectQuorumHighest(shardCounts), seat.SelectQuorumHighest(keyCounts)
+	group.ShardCount, group.LostShardCount, group.KeyCount = seat.SelectQuorumHighest(shardCounts), seat.SelectQuorumHighest(lostShardCounts), seat.SelectQuorumHighest(keyCounts)
 	group.SpareEd25519Keys, group.SpareSecp256k1Keys = seat.SelectQuorumHighest(spareEd25519Counts), seat.SelectQuorumHighest(spareSecp256k1Counts)
 	group.OldestShareAgeSeconds = seat.SelectQuorumLowest(shareAges).Seconds()
 	return group

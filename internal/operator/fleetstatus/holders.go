@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -49,4 +51,17 @@ func (g *GroupStatus) checkHolders(order *topology.Recovery, judges seat.Set) er
 		}
 	}
 	return nil
+}
+
+// PlanLostShards returns an order, without a serial, for the shards that at least 4 members lack.
+func (g *GroupStatus) PlanLostShards() (order topology.LostShards) {
+	lacking, indexes := map[uint32]seat.Set{}, []uint64{}
+	for i := range g.filterMembers(func(s *recovery.Status) bool { return len(s.MissingShards) > 0 }).All() {
+		indexes = append(indexes, g.Members[i].CertifiedIndex)
+		for _, number := range g.Members[i].MissingShards {
+			lacking[number] = lacking[number].With(i)
+		}
+	}
+	maps.DeleteFunc(lacking, func(_ uint32, seats seat.Set) bool { return seats.GetSize() < seat.Threshold })
+	return topology.LostShards{Shards: slices.Sorted(maps.Keys(lacking)), Index: seat.SelectQuorumHighest(indexes)}
 }

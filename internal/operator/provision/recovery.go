@@ -2,6 +2,7 @@ package provision
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -67,6 +68,18 @@ func (o *Operator) RestoreKeys(group uint16, order topology.KeyRestore) error {
 	o.Confirmation.Groups = []int{int(group)}
 	return o.updateOrders(topology.OrderKeyRestore, nil, func(t *topology.Topology) error {
 		t.Groups[group].KeyRestore = &order
+		return nil
+	})
+}
+
+// DeclareShardsLost gives each group its order. It sets their serials.
+func (o *Operator) DeclareShardsLost(orders map[int]topology.LostShards) error {
+	o.Confirmation.Groups = slices.Sorted(maps.Keys(orders))
+	return o.updateOrders(topology.OrderLostShards, nil, func(t *topology.Topology) error {
+		for group, order := range orders {
+			order.Serial = t.Groups[group].LostShards.Serial + 1
+			t.Groups[group].LostShards = order
+		}
 		return nil
 	})
 }

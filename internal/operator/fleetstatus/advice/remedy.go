@@ -76,7 +76,7 @@ func describeRemedyKind(node int, remedy *recovery.Remedy) string {
 	case recovery.RemedyNoQuorum:
 		return startPeers
 	case recovery.RemedyMissingShards:
-		return "start every member of the group, and mount or put back the latest shard files of those that lack them"
+		return "start every member of the group, and mount or put back the latest shard files of those that lack them; if those are lost for good, see declare-shards-lost in the runbook"
 	case recovery.RemedyBackfill:
 		return fmt.Sprintf("start or reconnect one of nodes %v", nodes)
 	case recovery.RemedyUnloggedLoss:
