@@ -179,10 +179,10 @@ type Status struct {
 
 	// Seats[Config.Seat] describes this member.
 	Seats [seat.Count]SeatStatus
-	// WaitingFor says what blocks this member. It leaves Remedy empty, for the faults of its node.
+	// The member leaves WaitingFor and Remedy empty, for its node to fill in.
 	WaitingFor, Remedy string
 	Alerts             []Alert
-	// Recovery has the typed remedies, which advice.DescribeRemedy renders.
+	// Recovery has the typed reasons, which package advice renders.
 	Recovery recovery.Status
 
 	// Leader is the seat of the Raft leader, or -1.

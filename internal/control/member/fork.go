@@ -1,8 +1,6 @@
 package member
 
 import (
-	"fmt"
-
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -58,11 +56,10 @@ func (m *Member) needsPeersWithoutLog() bool {
 	return m.isOnMinorityBranch() && m.peers.getReachable() != m.peers.getWithLog() && members.GetSize() >= seat.Threshold
 }
 
-// explainMinorityBranch names the members to stop, so that a recovery order can give a member without a log to this branch.
-func (m *Member) explainMinorityBranch() (waitingFor string, kind recovery.RemedyKind, seats seat.Set) {
-	kind, seats = recovery.RemedyMinorityBranch, m.getForkedPeers()
+// classifyMinorityBranch names the members to stop, so that a recovery order can give a member without a log to this branch.
+func (m *Member) classifyMinorityBranch() (recovery.RemedyKind, seat.Set) {
 	if m.hasUnloggedRecovery() && m.topology.getRecovery().Abandoned.Has(m.config.Seat) {
-		kind = recovery.RemedyAbandonedBranch
+		return recovery.RemedyAbandonedBranch, m.getForkedPeers()
 	}
-	return fmt.Sprintf("a quorum on one branch of the log: nodes %v report another", m.listNodes(seats)), kind, seats
+	return recovery.RemedyMinorityBranch, m.getForkedPeers()
 }

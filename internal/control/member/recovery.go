@@ -128,7 +128,7 @@ func (m *Member) needsAdoption() bool {
 		withLog.Filter(func(i seat.Index) bool { return m.peers.rows[i].Certified.Index >= m.store.GetCertifiedIndex() }) == 0
 }
 
-// buildRecoveryStatus leaves the reason to explainState.
+// buildRecoveryStatus leaves the reason to classifyWait.
 func (m *Member) buildRecoveryStatus() recovery.Status {
 	status := recovery.Status{
 		BootID: topology.BootID(m.bootID), HasLog: m.replica != nil, CertifiedIndex: m.store.GetCertifiedIndex(),

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -150,15 +149,15 @@ func (m *Member) isLeaderWithBlockedReplacement() bool {
 	return m.replica != nil && m.log.IsLeader() && m.hasQuorum() && (m.findForeignReplacements(m.topology.Topology) != 0 || !m.canSpareReplacedSeats())
 }
 
-// explainBlockedReplacement also sets remedy.Shards if all other members run, and still fail the share check.
-func (m *Member) explainBlockedReplacement(remedy *recovery.Remedy) (waitingFor string, kind recovery.RemedyKind, seats seat.Set) {
+// classifyBlockedReplacement also sets remedy.Shards if all other members run, and still fail the share check.
+func (m *Member) classifyBlockedReplacement(remedy *recovery.Remedy) (recovery.RemedyKind, seat.Set) {
 	if foreign := m.findForeignReplacements(m.topology.Topology); foreign != 0 {
-		return fmt.Sprintf("new orders for nodes %v, whose replacement names a roster that the log has lost", m.listNodes(foreign)), recovery.RemedyForeignReplacement, foreign
+		return recovery.RemedyForeignReplacement, foreign
 	}
 	replaced := seat.Full.Filter(m.authority.isBeingReplaced)
 	remaining, checked := seat.Full&^replaced, replaced.Filter(func(i seat.Index) bool { return !m.topology.getOrders(i).Replacement.SkipsShareCheck })
 	if checked != 0 && remaining.Without(m.config.Seat)&^m.authority.getIntactPeers() == 0 {
 		remedy.Shards, remedy.Checked = m.listShardsBelowThreshold(remaining), checked
 	}
-	return fmt.Sprintf("%d other members that hold every shard, before it applies the replacement of nodes %v", seat.Threshold, m.listNodes(replaced)), recovery.RemedyBlockedReplacement, replaced
+	return recovery.RemedyBlockedReplacement, replaced
 }

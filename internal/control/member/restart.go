@@ -1,8 +1,6 @@
 package member
 
 import (
-	"fmt"
-
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
@@ -130,26 +128,20 @@ func (m *Member) advanceRestartCheck() {
 	}
 }
 
-// explainRestartCheck says what a member without a proof waits for.
-func (m *Member) explainRestartCheck(claim *recovery.Status) (waitingFor string, kind recovery.RemedyKind) {
+// classifyRestartCheck says what a member without a proof waits for.
+func (m *Member) classifyRestartCheck(claim *recovery.Status) (recovery.RemedyKind, seat.Set) {
 	withLaterLog, withLaterShard := m.findLaterStates()
 	sources := m.findSnapshotSources()
 	silent := m.restartCheck.GetSilentPeers(m.getUptime()) &^ sources
 	switch {
 	case silent == 0 && withLaterLog != 0:
-		return fmt.Sprintf("the later logs of nodes %v", m.listNodes(withLaterLog)), recovery.RemedyLaterLogs
+		return recovery.RemedyLaterLogs, withLaterLog
 	// Until then a peer may be silent only because this member has just started.
 	case silent == 0 || m.getUptime()-m.openedAt < reachableTimeout:
-		return "the end of its restart check", recovery.RemedyNone
-	}
-	waitingFor = fmt.Sprintf("answers to the restart check from nodes %v", m.listNodes(silent))
-	if m.restartCheck.IsRolledBack() {
-		waitingFor += ", because its data directory was restored"
-	} else if m.isDeclaredIntact() {
-		waitingFor += "; it signs by order, but does not vote"
+		return recovery.RemedyRestartCheck, 0
 	}
 	claim.Reason, claim.Silent, claim.LaterShards = recovery.ReasonSilentPeers, silent, withLaterShard&^sources
 	// A quorum may admit this member all the same, but without a proof it makes no report that would convince those peers.
 	claim.Refusing = (silent & m.peers.getReachable()).Filter(func(i seat.Index) bool { return m.peers.rows[i].ReceiverState == StateExpired })
-	return waitingFor, recovery.RemedyNone
+	return recovery.RemedySilentPeers, silent
 }

@@ -41,7 +41,7 @@ func (m *Member) buildStatus() Status {
 	status.Seats[m.config.Seat] = m.getOwnStatus()
 	status.Recovery = m.buildRecoveryStatus()
 	remedy := &status.Recovery.Remedy
-	if status.WaitingFor, remedy.Kind, remedy.Seats = m.explainState(status.Seats[m.config.Seat].State, &status.Recovery); status.WaitingFor != "" {
+	if remedy.Kind, remedy.Seats = m.classifyWait(status.Seats[m.config.Seat].State, &status.Recovery); remedy.Kind != recovery.RemedyNone {
 		remedy.Unreachable, remedy.FormerMachines = m.peers.seats&^m.peers.getReachable(), m.findNeededFormerMachines()
 		remedy.MayLackCheckpoint = status.Recovery.RosterWithoutKey == nil && m.mayLackCheckpoint()
 	}
@@ -129,9 +129,8 @@ func (m *Member) isRefreshOverdue() bool {
 
 func (m *Member) listNodes(seats seat.Set) []int { return topology.ListNodes(m.config.Group, seats) }
 
-// explainState says what this member waits for, and returns the Kind and the Seats of a recovery.Remedy. A wait that a recovery order ends goes into claim.
-func (m *Member) explainState(state State, claim *recovery.Status) (waitingFor string, kind recovery.RemedyKind, seats seat.Set) {
-	unreachable := m.listNodes(m.peers.seats &^ m.peers.getReachable())
+// classifyWait returns the Kind and the Seats of a recovery.Remedy. A wait that a recovery order ends goes into claim.
+func (m *Member) classifyWait(state State, claim *recovery.Status) (recovery.RemedyKind, seat.Set) {
 	reachableIntact := m.peers.getWithLog()
 	frozen := reachableIntact.Filter(func(i seat.Index) bool { return m.peers.rows[i].State == StateFrozen })
 	expired := m.peers.getReachable().Filter(func(i seat.Index) bool { return m.getPeerStatus(i).State == StateExpired })
@@ -140,63 +139,59 @@ func (m *Member) explainState(state State, claim *recovery.Status) (waitingFor s
 	})
 	switch {
 	case m.topology.getOrders(m.config.Seat).Lost:
-		return "an operator order: the node was declared lost", recovery.RemedyDeclaredLost, 0
+		return recovery.RemedyDeclaredLost, 0
 	case state == StateExpired:
-		return "an operator order: the node was absent for longer than the limit", recovery.RemedyExpired, 0
+		return recovery.RemedyExpired, 0
 	case m.replica != nil && m.authority.getExclusion(m.config.Seat) == StateUnproven:
-		return "peers that confirm or overrule its clock, by which it was stopped for longer than the limit", recovery.RemedyUnconfirmedExpiry, 0
+		return recovery.RemedyUnconfirmedExpiry, 0
 	case m.replica != nil && m.getForkedPeers() != 0 && (state == StateFrozen || m.countOtherBranchClaims() >= seat.Threshold):
-		return fmt.Sprintf("an operator order: nodes %v report another branch of the log", m.listNodes(m.getForkedPeers())), recovery.RemedyOtherBranch, 0
+		return recovery.RemedyOtherBranch, m.getForkedPeers()
 	case state == StateFrozen:
-		return "an operator order: the group no longer accepts this node's member key", recovery.RemedyRefusedKey, 0
+		return recovery.RemedyRefusedKey, 0
 	case state == StateRejoining && m.needsInstalledTopology():
-		return "its peers' topology, whose change of operators names no cluster", recovery.RemedyUnboundHandover, 0
+		return recovery.RemedyUnboundHandover, 0
 	case state == StateRejoining && reachableIntact.GetSize() >= seat.Threshold && reachableIntact.Filter(func(i seat.Index) bool { return m.keys.HasKey(m.peers.rows[i].ReceiverKey) }) == 0:
-		return "the group to enroll this node's member key", recovery.RemedyUnenrolledKey, 0
-	case m.replica != nil && len(unreachable) > 0 && m.log.FindWithdrawnEntry() != 0:
-		return fmt.Sprintf("nodes %v, which may have applied a withdrawn replacement", unreachable), recovery.RemedyWithdrawnEntry, 0
+		return recovery.RemedyUnenrolledKey, 0
+	case m.replica != nil && m.peers.getReachable() != m.peers.seats && m.log.FindWithdrawnEntry() != 0:
+		return recovery.RemedyWithdrawnEntry, 0
 	case m.isLeaderWithBlockedReplacement():
-		return m.explainBlockedReplacement(&claim.Remedy)
+		return m.classifyBlockedReplacement(&claim.Remedy)
 	case (state == StateRejoining || state == StateRepairing) && m.needsAdoption():
 		claim.Reason = recovery.ReasonMissingLogs
-		return fmt.Sprintf("%d intact members; %d are reachable", seat.Threshold, reachableIntact.GetSize()), recovery.RemedyNone, 0
+		return recovery.RemedyMissingLogs, reachableIntact
 	case state == StateRejoining && (reachableIntact&^frozen).GetSize() < seat.Threshold:
-		return "a quorum that certifies its rejoin", recovery.RemedyRejoinWithoutQuorum, frozen
+		return recovery.RemedyRejoinWithoutQuorum, frozen
 	case state == StateRejoining:
-		return "the other members to certify its rejoin", recovery.RemedyUncertifiedRejoin, 0
+		return recovery.RemedyUncertifiedRejoin, 0
 	case m.needsPeersWithoutLog():
-		return m.explainMinorityBranch()
+		return m.classifyMinorityBranch()
 	case m.log.GetConflicts() != 0:
-		return fmt.Sprintf("a fifth signature: nodes %v report a conflicting log", m.listNodes(m.log.GetConflicts())), recovery.RemedyConflictingLog, 0
+		return recovery.RemedyConflictingLog, m.log.GetConflicts()
 	case m.findUnloggedLosses() != 0:
-		lost := m.findUnloggedLosses()
-		return fmt.Sprintf("an operator order for nodes %v, which it refuses by an order of replaced operators that the log lacks", m.listNodes(lost)), recovery.RemedyUnloggedLoss, lost
+		return recovery.RemedyUnloggedLoss, m.findUnloggedLosses()
 	// An expired member that 3 peers accept does not ask for the order itself.
 	case expired != 0 && (!m.log.IsVoting() || !m.hasQuorum()):
-		return fmt.Sprintf("an operator order for nodes %v, which it needs and refuses for their absence", m.listNodes(expired)), recovery.RemedyExpiredPeers, expired
+		return recovery.RemedyExpiredPeers, expired
 	case withheld != 0 && (state == StateCurrent || state == StateUnproven):
-		return fmt.Sprintf("peers that confirm or overrule its clock, by which nodes %v were absent for longer than the limit", m.listNodes(withheld)), recovery.RemedyUnconfirmedPeerExpiry, withheld
+		return recovery.RemedyUnconfirmedPeerExpiry, withheld
 	case !m.restartCheck.IsComplete():
-		waitingFor, kind = m.explainRestartCheck(claim)
-		return waitingFor, kind, 0
+		return m.classifyRestartCheck(claim)
 	case !m.hasQuorum():
-		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), recovery.RemedyNoQuorum, 0
+		return recovery.RemedyNoQuorum, m.getLiveSeats()
 	case m.isLogHalted():
 		claim.Reason = recovery.ReasonHaltedLog
-		return "4 members that sign the same entries", recovery.RemedyNone, 0
+		return recovery.RemedyHaltedLog, 0
 	case !m.IsProven():
-		return "the certification of the log's last entries", recovery.RemedyNone, 0
+		return recovery.RemedyUncertifiedEntries, 0
 	case m.listUnrepairableShards() != nil:
-		if state == StateRepairing {
+		if claim.Remedy.Shards = m.listUnrepairableShards(); state == StateRepairing {
 			claim.MissingShards = slices.DeleteFunc(m.listNeededShards(), m.vault.HasLaterFile)
 		}
-		return fmt.Sprintf("%d other members that hold shards %v", seat.Threshold, m.listUnrepairableShards()), recovery.RemedyMissingShards, 0
-	case m.isBackfillPending() && m.getBackfillSources()&m.peers.getReachable() != 0:
-		return "the rest of the retained log", recovery.RemedyNone, 0
+		return recovery.RemedyMissingShards, 0
 	case m.isBackfillPending():
-		return "the rest of the retained log", recovery.RemedyBackfill, m.getBackfillSources()
+		return recovery.RemedyBackfill, m.getBackfillSources()
 	}
-	return "", recovery.RemedyNone, 0
+	return recovery.RemedyNone, 0
 }
 
 // findUnloggedLosses returns the seats whose declaration as lost this member keeps, although a handover has preceded it in the log.

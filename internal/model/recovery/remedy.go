@@ -2,7 +2,7 @@ package recovery
 
 import "github.com/dilmun-keyvault/dilmun/internal/model/seat"
 
-// RemedyKind says what ends a member's wait, apart from a recovery order.
+// RemedyKind says what a member waits for, and so what ends the wait.
 type RemedyKind uint8
 
 // The kinds. The numbers are part of the API. A comment says what Remedy.Seats holds.
@@ -11,6 +11,7 @@ const (
 	RemedyDeclaredLost
 	RemedyExpired
 	RemedyUnconfirmedExpiry
+	// RemedyOtherBranch, RemedyAbandonedBranch, RemedyMinorityBranch and RemedyConflictingLog name the peers on another branch.
 	RemedyOtherBranch
 	RemedyRefusedKey
 	RemedyUnboundHandover
@@ -24,12 +25,12 @@ const (
 	RemedyRejoinWithoutQuorum
 	RemedyUncertifiedRejoin
 	RemedyAbandonedBranch
-	// RemedyMinorityBranch names the peers on another branch.
 	RemedyMinorityBranch
 	RemedyConflictingLog
 	// RemedyExpiredPeers and RemedyUnconfirmedPeerExpiry name the peers to readmit.
 	RemedyExpiredPeers
 	RemedyUnconfirmedPeerExpiry
+	// RemedyLaterLogs names their holders, and RemedyNoQuorum the voting members.
 	RemedyLaterLogs
 	RemedyNoQuorum
 	RemedyMissingShards
@@ -37,6 +38,13 @@ const (
 	RemedyBackfill
 	// RemedyUnloggedLoss names the seats that replaced operators have declared lost, by an order that the log lacks.
 	RemedyUnloggedLoss
+	// RemedyMissingLogs names the peers with a log, and RemedySilentPeers the silent ones. Like RemedyHaltedLog, they accompany a Reason.
+	RemedyMissingLogs
+	RemedySilentPeers
+	RemedyHaltedLog
+	// These two end by themselves.
+	RemedyRestartCheck
+	RemedyUncertifiedEntries
 )
 
 // Remedy is the typed form of a member's advice. Package advice renders it.
@@ -45,7 +53,7 @@ type Remedy struct {
 	Seats seat.Set   `cbor:"2,keyasint,omitempty"`
 	// Unreachable holds the peers without a recent heartbeat.
 	Unreachable seat.Set `cbor:"3,keyasint,omitempty"`
-	// Shards lists shards that need the shares of Seats although all other members run. Checked holds those of Seats whose order lacks --force.
+	// Shards lists missing shards, or those that need the shares of Seats although all other members run. Checked holds those of Seats whose order lacks --force.
 	Shards  []uint32 `cbor:"4,keyasint,omitempty"`
 	Checked seat.Set `cbor:"5,keyasint,omitempty"`
 	// FormerMachines holds the seats whose replaced machine the group needs.

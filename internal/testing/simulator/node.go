@@ -173,6 +173,7 @@ func (n *Node) getConnectedPeers() seat.Set {
 func (n *Node) GetStatus() member.Status {
 	if n.Member != nil {
 		status := n.Member.GetStatus()
+		status.WaitingFor = advice.DescribeWait(0, &status.Recovery)
 		status.Remedy = advice.DescribeRemedy(int(n.Seat), status.Remedy, &status.Recovery)
 		return status
 	}

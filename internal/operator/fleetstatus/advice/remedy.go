@@ -78,6 +78,9 @@ func describeRemedyKind(node int, remedy *recovery.Remedy) string {
 	case recovery.RemedyMissingShards:
 		return "start every member of the group, and mount or put back the latest shard files of those that lack them; if those are lost for good, see declare-shards-lost in the runbook"
 	case recovery.RemedyBackfill:
+		if remedy.Seats&^remedy.Unreachable != 0 {
+			return ""
+		}
 		return fmt.Sprintf("start or reconnect one of nodes %v", nodes)
 	case recovery.RemedyUnloggedLoss:
 		return "run " + formatOrders(group, remedy.Seats, "replace %d", " and ") + ", or " + readmitPeers
