@@ -1,6 +1,7 @@
 package curve_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -70,5 +71,22 @@ func listLibraryOperations(scalar *curve.Scalar) map[string]func() {
 			decredScalar.SetByteSlice(value.Bytes())
 			decred.ScalarMultNonConst(&decredScalar, &decredPoint, &decredResult)
 		},
+	}
+}
+
+func BenchmarkMultiplyEach(b *testing.B) {
+	for _, c := range curve.IDs {
+		var scalars [curve.BatchSize]curve.Scalar
+		var points [curve.BatchSize]curve.Point
+		for i := range points {
+			points[i].MultiplyBase(scalars[i].SetRandom(c))
+		}
+		for _, count := range []int{1, 3, 4, curve.BatchSize} {
+			b.Run(fmt.Sprint(c, "/", count), func(b *testing.B) {
+				for b.Loop() {
+					curve.MultiplyEachVarTime(points[:count], scalars[:])
+				}
+			})
+		}
 	}
 }

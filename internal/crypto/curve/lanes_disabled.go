@@ -9,6 +9,8 @@ const noLanes = "curve: this build has no vector path"
 
 func multiplyBasesInLanes([]Point, []Scalar) { panic(noLanes) }
 
+func multiplyEachInLanes([]Point, []Scalar) { panic(noLanes) }
+
 func (*Point) sumProductsInLanes([]Scalar, []Point, int) { panic(noLanes) }
 
 func (*Point) multiplyPacked(*Scalar, *Point) { panic(noLanes) }

@@ -89,7 +89,7 @@ func (w *productWorkspace) buildTables(points []Point) {
 	}
 	for i := 1; i < len(w.multiples); i++ {
 		if i%2 == 1 {
-			lanes.DoubleSecp256k1(&w.multiples[i], &w.multiples[i/2])
+			lanes.Secp256k1.Double(&w.multiples[i], &w.multiples[i/2])
 		} else {
 			lanes.Secp256k1.Add(&w.multiples[i], &w.multiples[i-1], first)
 		}

@@ -4,6 +4,7 @@ package curve_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,6 +37,9 @@ func TestLanesMatchThePortablePath(t *testing.T) {
 					termCount := min(count, curve.MaxProductCount)
 					results[count+1].SumProducts(scalars, points[:termCount], min(termCount, round%(curve.MaxPublicProductCount+1)))
 				}
+				products := slices.Clone(points)
+				curve.MultiplyEachVarTime(products, scalars)
+				results = append(results, products...)
 				for i := range results {
 					encodings = append(encodings, results[i].AppendUncompressed(nil))
 				}

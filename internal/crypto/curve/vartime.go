@@ -13,6 +13,8 @@ const (
 	nafWidth = 5
 	// maxChunkSize bounds the points that share doublings, so that their tables stay in the L2 cache.
 	maxChunkSize = 64
+	// Fewer than minEachLaneCount products are faster one after another.
+	minEachLaneCount = 4
 )
 
 // oddMultipleCount is the number of positive digits.
@@ -109,6 +111,18 @@ func (p *Point) MultiplyVarTime(scalar *Scalar, a *Point) *Point {
 	}
 	var products [2]product
 	return p.sumProducts(nil, appendProducts(products[:0], scalar, a))
+}
+
+// MultiplyEachVarTime multiplies each point by its scalar, for public inputs on one curve. It is fastest for a multiple of BatchSize.
+func MultiplyEachVarTime(points []Point, scalars []Scalar) {
+	for hasLanes && len(points) >= minEachLaneCount {
+		count := min(len(points), BatchSize)
+		multiplyEachInLanes(points[:count], scalars[:count])
+		points, scalars = points[count:], scalars[count:]
+	}
+	for i := range points {
+		points[i].MultiplyVarTime(&scalars[i], &points[i])
+	}
 }
 
 // SumProductsVarTime sets p to the sum of scalars[i] * points[i] on curve c, for

@@ -118,8 +118,7 @@ func AggregateCommitments(commitments []Commitment) Commitment {
 	return sum
 }
 
-// bindPoints sets result to cofactor * (R1 + b * R2).
-func (m *Commitment) bindPoints(result *curve.Point, binding *curve.Scalar) *curve.Point {
-	result.MultiplyVarTime(binding, &m.points[1])
-	return result.ClearCofactor(result.Add(result, &m.points[0]))
+// completeNonce changes product from b * R2 to cofactor * (R1 + b * R2).
+func (m *Commitment) completeNonce(product *curve.Point) *curve.Point {
+	return product.ClearCofactor(product.Add(product, &m.points[0]))
 }

@@ -28,12 +28,28 @@ type Session struct {
 
 // NewSession binds the signer set, the aggregate commitment, the tweaked key and the message.
 func NewSession(key *Key, signers seat.Set, aggregate *Commitment, message []byte) (Session, error) {
+	var drafts [1]Draft
+	if err := drafts[0].Bind(key, signers, aggregate, message); err != nil {
+		return Session{}, err
+	}
+	return CompleteSessions(make([]Session, 0, 1), drafts[:])[0], nil
+}
+
+// Draft is a Session that lacks R and e.
+type Draft struct {
+	session   Session
+	aggregate Commitment
+	message   []byte
+}
+
+// Bind is the first half of NewSession. d keeps a reference to message.
+func (d *Draft) Bind(key *Key, signers seat.Set, aggregate *Commitment, message []byte) error {
 	c := key.curve
 	if signers == 0 || !signers.IsValid() {
-		return Session{}, ErrInvalidSigners
+		return ErrInvalidSigners
 	}
 	if c == 0 || aggregate.points[0].GetCurve() != c {
-		return Session{}, ErrInvalidCommitment
+		return ErrInvalidCommitment
 	}
 	input := binary.BigEndian.AppendUint32(make([]byte, 0, 4+4*seat.Count+2*curve.MaxPointSize), uint32(signers.GetSize()))
 	for signer := range signers.All() {
@@ -43,15 +59,32 @@ func NewSession(key *Key, signers seat.Set, aggregate *Commitment, message []byt
 	if key.negatesShares() {
 		shareNegated[0] = 1
 	}
-	s := Session{key: *key, signers: signers}
-	hashToScalar(&s.binding, c, bindingTag, aggregate.appendCompressed(input), key.point.getXOnly(), shareNegated[:], message)
-	var nonce curve.Point
-	if aggregate.bindPoints(&nonce, &s.binding).IsIdentity() {
-		nonce.SetGenerator(key.curve)
+	d.session, d.aggregate, d.message = Session{key: *key, signers: signers}, *aggregate, message
+	hashToScalar(&d.session.binding, c, bindingTag, aggregate.appendCompressed(input), key.point.getXOnly(), shareNegated[:], message)
+	return nil
+}
+
+// CompleteSessions appends the Session of each of at most curve.BatchSize drafts on one curve. They share the vector lanes and an inversion.
+func CompleteSessions(sessions []Session, drafts []Draft) []Session {
+	var nonces [curve.BatchSize]curve.Point
+	var bindings [curve.BatchSize]curve.Scalar
+	for i := range drafts {
+		nonces[i], bindings[i] = drafts[i].aggregate.points[1], drafts[i].session.binding
 	}
-	s.nonce = encodePoint(&nonce)
-	key.computeChallenge(&s.challenge, s.nonce.getXOnly(), message)
-	return s, nil
+	curve.MultiplyEachVarTime(nonces[:len(drafts)], bindings[:])
+	for i := range drafts {
+		if nonce := &nonces[i]; drafts[i].aggregate.completeNonce(nonce).IsIdentity() {
+			nonce.SetGenerator(nonce.GetCurve())
+		}
+	}
+	curve.NormalizePoints(nonces[:len(drafts)])
+	for i := range drafts {
+		s := &drafts[i].session
+		s.nonce = encodePoint(&nonces[i])
+		s.key.computeChallenge(&s.challenge, s.nonce.getXOnly(), drafts[i].message)
+		sessions = append(sessions, *s)
+	}
+	return sessions
 }
 
 // negatesShares reports whether g * gacc is -1. The x-only key does not show that, so the binding factor includes it.
@@ -129,7 +162,7 @@ func (s *Session) RecoverPublicShare(signer seat.Index, commitment *Commitment, 
 		return curve.Point{}, ErrInvalidPartial
 	}
 	var nonce, share curve.Point
-	commitment.bindPoints(&nonce, &s.binding)
+	commitment.completeNonce(nonce.MultiplyVarTime(&s.binding, &commitment.points[1]))
 	if s.nonce.needsNegation() {
 		nonce.Negate(&nonce)
 	}

@@ -29,6 +29,7 @@ type Curve struct {
 	// CoordinateCount is that of a Point. An affine addend has one less.
 	CoordinateCount int
 	Add, AddAffine  func(r, p, q *Point)
+	Double          func(r, p *Point)
 	DoublePacked    func(r, p *Element)
 	PrepareAddends  func(r *Addends, p *Element)
 	AddPacked       func(r, p, q *Element)
@@ -40,16 +41,13 @@ type Curve struct {
 var (
 	Ed25519 = &Curve{
 		field: field.Ed25519, limbWidth: 51, fold: 19, CoordinateCount: 4, isOdd: [3]bool{true, false, true},
-		Add: addEd25519, AddAffine: addAffineEd25519, DoublePacked: doublePackedEd25519, PrepareAddends: prepareAddendsEd25519, AddPacked: addPackedEd25519,
+		Double: doubleEd25519, Add: addEd25519, AddAffine: addAffineEd25519, DoublePacked: doublePackedEd25519, PrepareAddends: prepareAddendsEd25519, AddPacked: addPackedEd25519,
 	}
 	Secp256k1 = &Curve{
 		field: field.Secp256k1, limbWidth: 52, fold: int64(field.Secp256k1) << 4, CoordinateCount: 3, isOdd: [3]bool{false, true, false},
-		Add: addSecp256k1, AddAffine: addAffineSecp256k1, DoublePacked: doublePackedSecp256k1, PrepareAddends: prepareAddendsSecp256k1, AddPacked: addPackedSecp256k1,
+		Double: doubleSecp256k1, Add: addSecp256k1, AddAffine: addAffineSecp256k1, DoublePacked: doublePackedSecp256k1, PrepareAddends: prepareAddendsSecp256k1, AddPacked: addPackedSecp256k1,
 	}
 )
-
-// DoubleSecp256k1 sets r = 2p.
-func DoubleSecp256k1(r, p *Point) { doubleSecp256k1(r, p) }
 
 // MultiplyByLambda applies the endomorphism of secp256k1 to p.
 func MultiplyByLambda(p *Point) { multiplyByLambdaSecp256k1(p) }
@@ -99,6 +97,21 @@ func (c *Curve) GetLane(e *Element, lane int) (x field.Element) {
 	// The last limb of secp256k1 ends above bit 255.
 	c.field.Add(&x, &x, &field.Element{limbs[4]>>(256-4*width)*uint64(c.field) + uint64(carry*c.fold)})
 	return x
+}
+
+// CopyLane sets one lane of r to that of p, negated if sign is all ones.
+func (c *Curve) CopyLane(r, p *Point, lane int, sign int64) {
+	signs := [len(r)]int64{1: sign}
+	if c.field == field.Ed25519 {
+		signs = [len(r)]int64{0: sign, 3: sign}
+	}
+	lane &= Count - 1
+	for i, mask := range signs[:c.CoordinateCount] {
+		target, source := &r[i], &p[i]
+		for j := range limbCount {
+			target[j][lane] = (source[j][lane] ^ mask) - mask
+		}
+	}
 }
 
 // RotateLanes sets lane i of r to lane (i + distance) mod Count of p.

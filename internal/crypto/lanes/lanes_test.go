@@ -147,7 +147,7 @@ func TestSecp256k1FormulasHoldAtTheLimbBounds(t *testing.T) {
 		sum, affineSum, double, image := *p, *p, *p, *p
 		c.Add(&sum, &sum, q)
 		c.AddAffine(&affineSum, &affineSum, q)
-		DoubleSecp256k1(&double, &double)
+		c.Double(&double, &double)
 		MultiplyByLambda(&image)
 		for lane := range Count {
 			a, b := f.readLane(p, lane, 3), f.readLane(q, lane, 3)
@@ -179,13 +179,15 @@ func TestEd25519FormulasHoldAtTheLimbBounds(t *testing.T) {
 	random, f, c := rand.New(rand.NewPCG(2, 2)), reference{t, field.Ed25519, Ed25519}, Ed25519
 	for range 1000 {
 		p, q := f.drawPoint(random), f.drawPoint(random)
-		sum, affineSum := *p, *p
+		sum, affineSum, double := *p, *p, *p
+		c.Double(&double, &double)
 		c.Add(&sum, &sum, q)
 		c.AddAffine(&affineSum, &affineSum, q)
 		for lane := range Count {
 			a, b := f.readLane(p, lane, 4), f.readLane(q, lane, 4)
 			require.Equal(t, f.addEdwards(a, coordinates{b[0], b[1], b[2], f.multiply(b[3], twiceD)}), f.readLane(&sum, lane, 4))
 			require.Equal(t, f.addEdwards(a, coordinates{b[0], b[1], one, b[2]}), f.readLane(&affineSum, lane, 4))
+			require.Equal(t, f.doubleEdwards(a), f.readLane(&double, lane, 4))
 		}
 
 		a, b := f.readPacked(&p[0], 4), f.readPacked(&q[0], 4)

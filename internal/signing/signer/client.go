@@ -54,6 +54,7 @@ func (s *Signer) AttachClient(config ClientConfig) *Client {
 
 // Close erases the client's nonces. Its open sessions end by themselves.
 func (c *Client) Close() {
+	c.FinishBatches()
 	s := c.owner
 	s.mutex.Lock()
 	delete(s.requesters, c.id)
@@ -63,6 +64,22 @@ func (c *Client) Close() {
 
 // Receive handles an untrusted payload, takes ownership of it, and reports whether it is well formed.
 func (c *Client) Receive(payload []byte) (isValid bool) {
+	defer c.FinishBatches()
+	return c.ReceiveBatched(payload)
+}
+
+// FinishBatches sends the replies that ReceiveBatched has postponed.
+func (c *Client) FinishBatches() {
+	for scheme, batch := range c.batches {
+		if batch != nil {
+			c.batches[scheme] = nil
+			batch.FinishSessions()
+		}
+	}
+}
+
+// ReceiveBatched is Receive, but may postpone the reply until FinishBatches, so that several requests share their arithmetic.
+func (c *Client) ReceiveBatched(payload []byte) (isValid bool) {
 	var m wire.Message
 	if isValid = m.Decode(payload) && c.receiveMessage(&m, len(payload)); !isValid {
 		c.owner.InvalidMessages.Add(1)

@@ -39,6 +39,12 @@ type RoundHandler interface {
 	EraseSecrets()
 }
 
+// Batch is the postponed work of sessions without rounds, which one client has started together.
+type Batch interface {
+	// FinishSessions ends them all. It is called once.
+	FinishSessions()
+}
+
 // Issuer is a Protocol that sends offers to coordinators ahead of their attempts.
 type Issuer interface {
 	// AddClient sends a new client its first offers, and RemoveClient erases their secrets.

@@ -32,6 +32,9 @@ type requester struct {
 	origin wire.Origin
 	send   func(*wire.Message)
 
+	// batches is indexed by scheme, and belongs to the goroutine of a Client.
+	batches [keyid.ECDSA + 1]Batch
+
 	mutex sync.Mutex
 	// sessions holds the open sessions that have rounds, by attempt ID.
 	sessions map[uint64]*Session
@@ -84,7 +87,12 @@ func (r *requester) receiveStart(m *wire.Message, size int) {
 		}
 		target.requester, target.start, target.startSize, target.receiveTime = r, start, size, receiveTime
 		target.Request, target.Epoch, target.Signers = start.Request, start.Epoch, start.Signers
+		// Such a task runs on the caller's goroutine.
+		if r.id.IsClient() && !wire.HasRounds(start.Scheme) {
+			target.Batch = &r.batches[start.Scheme]
+		}
 		target.verifyStart()
+		target.Batch = nil
 	})
 }
 

@@ -74,6 +74,10 @@ type Session struct {
 	hasTweak     bool
 	tweakedShare [keyring.ShareSize]byte
 
+	// Batch is nil unless the goroutine of a Client is starting the session. It then points to that client's batch for the scheme, which
+	// may be nil. A protocol may add the session to it, and the Client will finish it before it waits for another message.
+	Batch *Batch
+
 	start       wire.Message
 	startSize   int
 	receiveTime time.Time

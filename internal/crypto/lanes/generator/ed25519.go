@@ -8,6 +8,7 @@ import "fmt"
 const twiceD = "2406d9dc56dffce7198e80f2eef3d13000e0149a8283b156ebd69b9426b2f159"
 
 var ed25519 = curve{name: "Ed25519", layout: layout{limbWidth: 51, fold: 19, foldsFactors: true, maxColumn: 0x1p111}, kernels: []kernel{
+	{"double", "r, p *Point", (*program).doubleEdwards},
 	{"add", "r, p, q *Point", func(p *program) { p.addEdwards(false) }},
 	{"addAffine", "r, p, q *Point", func(p *program) { p.addEdwards(true) }},
 	{"doublePacked", "r, p *Element", (*program).doublePackedEdwards},
@@ -27,7 +28,18 @@ func (p *program) addEdwards(isAffine bool) {
 		c, d = p.multiply(p.multiply(p.load("p[3]"), p.load("q[3]")), p.loadConstants(twiceD)), p.multiply(p.load("p[2]"), p.load("q[2]"))
 	}
 	d = p.add(d, d)
-	e, f, g, h := p.subtract(b, a), p.subtract(d, c), p.add(d, c), p.add(b, a)
+	p.storeEdwards(p.subtract(b, a), p.subtract(d, c), p.add(d, c), p.add(b, a))
+}
+
+func (p *program) doubleEdwards() {
+	point := p.loadCoordinates("p", 3)
+	square := func(x element) element { return p.multiply(x, x) }
+	a, b, zz := square(point[0]), square(point[1]), square(point[2])
+	g, h := p.subtract(b, a), p.scale(p.add(a, b), -1)
+	p.storeEdwards(p.add(square(p.add(point[0], point[1])), h), p.subtract(g, p.add(zz, zz)), g, h)
+}
+
+func (p *program) storeEdwards(e, f, g, h element) {
 	for i, factors := range []product{{e, f}, {g, h}, {f, g}, {e, h}} {
 		p.store(fmt.Sprintf("r[%d]", i), p.sumProducts(factors))
 	}

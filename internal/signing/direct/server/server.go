@@ -294,13 +294,14 @@ func (s *Server) scheduleCheck(c *serverConnection) {
 }
 
 // receiveFrames runs until the connection fails or a frame is malformed. The
-// replies to requests that arrived together share one write, and none waits for
+// replies to requests that arrived together share their arithmetic and one write, and none waits for
 // a request that has yet to arrive.
 func (s *Server) receiveFrames(c *serverConnection, client *signer.Client) {
 	heldCount := 0
 	releaseReplies := func() {
 		if heldCount > 0 {
 			heldCount = 0
+			client.FinishBatches()
 			c.ReleaseWrites()
 		}
 	}
@@ -320,7 +321,7 @@ func (s *Server) receiveFrames(c *serverConnection, client *signer.Client) {
 		}
 		if direct.IsControlFrame(frame) && len(frame) == len(direct.PingFrame) {
 			s.sendStatus(c.Stream, direct.Status{})
-		} else if !client.Receive(frame) {
+		} else if !client.ReceiveBatched(frame) {
 			return
 		}
 		if heldCount == maxHeldFrameCount {

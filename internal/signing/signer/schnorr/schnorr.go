@@ -3,9 +3,14 @@
 package schnorr
 
 import (
+	"slices"
+	"sync"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/noncestore"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -47,14 +52,55 @@ func (p protocol) StartSession(s *signer.Session, payload []byte) {
 		s.DeclineAttempt(wire.StatusRetry)
 		return
 	}
-	defer nonce.Erase()
-	values, err := frost.NewSession(&key, s.Signers, &aggregate, s.Request.Message)
-	if err != nil {
-		s.AbortAttempt(0)
-		return
+	slot := s.Batch
+	if slot == nil {
+		slot = new(signer.Batch)
 	}
+	if *slot == nil {
+		*slot = batches.Get().(*batch)
+	}
+	b := (*slot).(*batch)
+	if b.drafts[b.count].Bind(&key, s.Signers, &aggregate, s.Request.Message) != nil {
+		nonce.Erase()
+		s.AbortAttempt(0)
+	} else {
+		b.seat, b.sessions[b.count], b.nonces[b.count] = p.host.Seat, s, nonce
+		b.count++
+	}
+	if s.Batch == nil || b.count == curve.BatchSize {
+		*slot = nil
+		b.FinishSessions()
+	}
+}
+
+// batch implements signer.Batch, for sessions that have taken their nonces.
+type batch struct {
+	seat     seat.Index
+	count    int
+	sessions [curve.BatchSize]*signer.Session
+	nonces   [curve.BatchSize]*frost.SecretNonce
+	drafts   [curve.BatchSize]frost.Draft
+	values   [curve.BatchSize]frost.Session
+}
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+// FinishSessions implements signer.Batch.
+func (b *batch) FinishSessions() {
+	frost.CompleteSessions(b.values[:0], b.drafts[:b.count])
+	for i := range b.count {
+		b.signSession(b.sessions[i], &b.values[i], b.nonces[i])
+		b.sessions[i], b.nonces[i] = nil, nil
+	}
+	b.count = 0
+	batches.Put(b)
+}
+
+func (b *batch) signSession(s *signer.Session, values *frost.Session, nonce *frost.SecretNonce) {
+	defer nonce.Erase()
 	var partial frost.Partial
-	if !s.UseShare(func(share *[32]byte) { partial, err = values.Sign(p.host.Seat, share, nonce) }) {
+	var err error
+	if !s.UseShare(func(share *[32]byte) { partial, err = values.Sign(b.seat, share, nonce) }) {
 		return
 	}
 	if err != nil {
@@ -62,5 +108,5 @@ func (p protocol) StartSession(s *signer.Session, payload []byte) {
 		return
 	}
 	noncePoint := values.GetNoncePoint()
-	s.SendOutput(append(partial[:], noncePoint[:]...))
+	s.SendOutput(slices.Concat(partial[:], noncePoint[:]))
 }
