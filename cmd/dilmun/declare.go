@@ -145,7 +145,7 @@ func (c *nodeDeclareIntactCommand) collectBootIDs(ctx context.Context, session *
 	waiting := map[int]topology.BootID{}
 	for node := range session.Topology.GetNodeCount() {
 		group, index := topology.LocateNode(node)
-		if status := groups[group].Members[index]; status != nil && status.Reason == recovery.ReasonSilentPeers && !status.IsRolledBack {
+		if status := groups[group].Members[index]; status != nil && status.Remedy.Kind == recovery.RemedySilentPeers && !status.IsRolledBack {
 			waiting[node] = status.BootID
 		}
 	}

@@ -140,7 +140,7 @@ func (m *Member) classifyRestartCheck(claim *recovery.Status) (recovery.RemedyKi
 	case silent == 0 || m.getUptime()-m.openedAt < reachableTimeout:
 		return recovery.RemedyRestartCheck, 0
 	}
-	claim.Reason, claim.Silent, claim.LaterShards = recovery.ReasonSilentPeers, silent, withLaterShard&^sources
+	claim.Silent, claim.LaterShards = silent, withLaterShard&^sources
 	// A quorum may admit this member all the same, but without a proof it makes no report that would convince those peers.
 	claim.Refusing = (silent & m.peers.getReachable()).Filter(func(i seat.Index) bool { return m.peers.rows[i].ReceiverState == StateExpired })
 	return recovery.RemedySilentPeers, silent

@@ -42,7 +42,7 @@ func (m *Member) buildStatus() Status {
 	status.Recovery = m.buildRecoveryStatus()
 	remedy := &status.Recovery.Remedy
 	if remedy.Kind, remedy.Seats = m.classifyWait(status.Seats[m.config.Seat].State, &status.Recovery); remedy.Kind != recovery.RemedyNone {
-		remedy.Unreachable, remedy.FormerMachines = m.peers.seats&^m.peers.getReachable(), m.findNeededFormerMachines()
+		remedy.FormerMachines = m.findNeededFormerMachines()
 		remedy.MayLackCheckpoint = status.Recovery.RosterWithoutKey == nil && m.mayLackCheckpoint()
 	}
 	status.Alerts = m.listAlerts(&status.Seats)
@@ -129,7 +129,7 @@ func (m *Member) isRefreshOverdue() bool {
 
 func (m *Member) listNodes(seats seat.Set) []int { return topology.ListNodes(m.config.Group, seats) }
 
-// classifyWait returns the Kind and the Seats of a recovery.Remedy. A wait that a recovery order ends goes into claim.
+// classifyWait returns the Kind and the Seats of a recovery.Remedy. It adds the details of some kinds to claim.
 func (m *Member) classifyWait(state State, claim *recovery.Status) (recovery.RemedyKind, seat.Set) {
 	reachableIntact := m.peers.getWithLog()
 	frozen := reachableIntact.Filter(func(i seat.Index) bool { return m.peers.rows[i].State == StateFrozen })
@@ -157,7 +157,6 @@ func (m *Member) classifyWait(state State, claim *recovery.Status) (recovery.Rem
 	case m.isLeaderWithBlockedReplacement():
 		return m.classifyBlockedReplacement(&claim.Remedy)
 	case (state == StateRejoining || state == StateRepairing) && m.needsAdoption():
-		claim.Reason = recovery.ReasonMissingLogs
 		return recovery.RemedyMissingLogs, reachableIntact
 	case state == StateRejoining && (reachableIntact&^frozen).GetSize() < seat.Threshold:
 		return recovery.RemedyRejoinWithoutQuorum, frozen
@@ -179,7 +178,6 @@ func (m *Member) classifyWait(state State, claim *recovery.Status) (recovery.Rem
 	case !m.hasQuorum():
 		return recovery.RemedyNoQuorum, m.getLiveSeats()
 	case m.isLogHalted():
-		claim.Reason = recovery.ReasonHaltedLog
 		return recovery.RemedyHaltedLog, 0
 	case !m.IsProven():
 		return recovery.RemedyUncertifiedEntries, 0

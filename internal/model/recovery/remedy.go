@@ -38,9 +38,11 @@ const (
 	RemedyBackfill
 	// RemedyUnloggedLoss names the seats that replaced operators have declared lost, by an order that the log lacks.
 	RemedyUnloggedLoss
-	// RemedyMissingLogs names the peers with a log, and RemedySilentPeers the silent ones. Like RemedyHaltedLog, they accompany a Reason.
+	// RemedyMissingLogs names the peers with a log, which are too few to certify a rejoin.
 	RemedyMissingLogs
+	// RemedySilentPeers names those that have not answered the restart check.
 	RemedySilentPeers
+	// RemedyHaltedLog holds if a quorum votes, and certifies no entry.
 	RemedyHaltedLog
 	// These two end by themselves.
 	RemedyRestartCheck
@@ -51,8 +53,6 @@ const (
 type Remedy struct {
 	Kind  RemedyKind `cbor:"1,keyasint,omitempty"`
 	Seats seat.Set   `cbor:"2,keyasint,omitempty"`
-	// Unreachable holds the peers without a recent heartbeat.
-	Unreachable seat.Set `cbor:"3,keyasint,omitempty"`
 	// Shards lists missing shards, or those that need the shares of Seats although all other members run. Checked holds those of Seats whose order lacks --force.
 	Shards  []uint32 `cbor:"4,keyasint,omitempty"`
 	Checked seat.Set `cbor:"5,keyasint,omitempty"`

@@ -7,20 +7,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// Reason says what a recovery order would end.
-type Reason uint8
-
-// The reasons. The numbers are part of the API.
-const (
-	ReasonNone Reason = iota
-	// ReasonSilentPeers is a restart check that waits for the answers of Status.Silent.
-	ReasonSilentPeers
-	// ReasonMissingLogs holds while too few peers have a log to certify this member's rejoin.
-	ReasonMissingLogs
-	// ReasonHaltedLog holds if a quorum votes, and certifies no entry.
-	ReasonHaltedLog
-)
-
 // RosterID names a roster for a roster.KeyRecovery.
 type RosterID struct {
 	_      struct{} `cbor:",toarray"`
@@ -44,7 +30,6 @@ func (s *ShareSurvey) FilterSurveyed(bootIDs [seat.Count]topology.BootID) seat.S
 
 // Status is one member's unverified claim.
 type Status struct {
-	Reason Reason          `cbor:"1,keyasint,omitempty"`
 	BootID topology.BootID `cbor:"2,keyasint,omitempty"`
 	// HasLog is true if the log store matches the keystore. CertifiedIndex also covers one that does not.
 	HasLog         bool   `cbor:"3,keyasint,omitempty"`
@@ -93,6 +78,11 @@ type Status struct {
 	Unmerged seat.Set `cbor:"19,keyasint,omitempty"`
 	// IsErasureHeld is true if some shard erases no deleted key until an order.
 	IsErasureHeld bool `cbor:"20,keyasint,omitempty"`
+}
+
+// AwaitsOrder reports whether a recovery order would end the member's wait.
+func (s *Status) AwaitsOrder() bool {
+	return s.Remedy.Kind == RemedySilentPeers || s.Remedy.Kind == RemedyMissingLogs || s.Remedy.Kind == RemedyHaltedLog
 }
 
 // NeedsKeyRecovery reports whether the member may hold shares, and only lost logs had its member key.

@@ -51,8 +51,8 @@ func (g *GroupStatus) filterMembers(matches func(*recovery.Status) bool) seat.Se
 	return seat.Full.Filter(func(i seat.Index) bool { return g.Members[i] != nil && matches(g.Members[i]) })
 }
 
-func (g *GroupStatus) filterByReason(reason recovery.Reason) seat.Set {
-	return g.filterMembers(func(s *recovery.Status) bool { return s.Reason == reason })
+func (g *GroupStatus) filterByRemedy(kind recovery.RemedyKind) seat.Set {
+	return g.filterMembers(func(s *recovery.Status) bool { return s.Remedy.Kind == kind })
 }
 
 // IsWaiting reports whether a member answers, and the group lacks 4 connected voters or has a halted log. No 3 members decide that for 4 others.
@@ -65,7 +65,7 @@ func (g *GroupStatus) IsWaiting() bool {
 }
 
 func (g *GroupStatus) isHalted() bool {
-	return g.filterByReason(recovery.ReasonHaltedLog).GetSize() >= seat.Threshold
+	return g.filterByRemedy(recovery.RemedyHaltedLog).GetSize() >= seat.Threshold
 }
 
 // PlanRecovery returns the order that ends the group's wait, or the reason for which none can.
@@ -85,7 +85,7 @@ func (g *GroupStatus) PlanRecovery(options RecoveryOptions) (*RecoveryPlan, erro
 	order.Abandoned, order.DiscardsUncertified = seat.Full&^named, g.isHalted()
 	order.LostLogs = named & g.filterMembers(func(s *recovery.Status) bool { return !s.HasLog || s.IsRolledBack })
 	withLog := named & g.filterMembers(func(s *recovery.Status) bool { return s.HasLog })
-	if withLog.GetSize() < seat.Threshold || g.filterByReason(recovery.ReasonMissingLogs)&named&^withLog != 0 {
+	if withLog.GetSize() < seat.Threshold || g.filterByRemedy(recovery.RemedyMissingLogs)&named&^withLog != 0 {
 		if err := g.selectState(named, withLog, options, order); err != nil {
 			return nil, err
 		}
@@ -127,7 +127,7 @@ func (g *GroupStatus) selectMembers(options RecoveryOptions, plan *RecoveryPlan)
 		named = g.findConnectedSet(g.filterMembers(func(s *recovery.Status) bool { return !s.IsRefused && s.RosterWithoutKey == nil }))
 	}
 	switch {
-	case named.GetSize() >= seat.Threshold && (plan.KeyRecovery != nil || named&^g.filterByReason(recovery.ReasonNone) != 0):
+	case named.GetSize() >= seat.Threshold && (plan.KeyRecovery != nil || named&g.filterMembers((*recovery.Status).AwaitsOrder) != 0):
 		return named, nil
 	case named.GetSize() >= seat.Threshold:
 		return 0, fmt.Errorf("group %d has fewer than %d connected voters, but no member waits for a recovery order; follow the remedies in `dilmun status`", g.Group, seat.Threshold)
@@ -142,7 +142,7 @@ func (g *GroupStatus) selectMembers(options RecoveryOptions, plan *RecoveryPlan)
 // findConnectedSet returns the largest part of candidates that has a waiting member, and none that waits for another.
 // A member can answer the operator and be silent to its peers. Without a waiting member, the result is candidates.
 func (g *GroupStatus) findConnectedSet(candidates seat.Set) (largest seat.Set) {
-	waiting := candidates &^ g.filterByReason(recovery.ReasonNone)
+	waiting := candidates & g.filterMembers((*recovery.Status).AwaitsOrder)
 	if waiting == 0 {
 		return candidates
 	}

@@ -17,17 +17,17 @@ func buildGroupStatus(votingCount, waitingCount int) *GroupStatus {
 	for index := range votingCount + waitingCount {
 		g.Members[index] = &recovery.Status{Shares: survey, BootID: topology.BootID(index + 1), HasLog: true, HasShares: true, CertifiedIndex: 100, IsVoting: index < votingCount}
 		if index >= votingCount {
-			g.Members[index].Reason, g.Members[index].Silent = recovery.ReasonSilentPeers, seat.Full&^(1<<(votingCount+waitingCount)-1)
+			g.Members[index].Remedy.Kind, g.Members[index].Silent = recovery.RemedySilentPeers, seat.Full&^(1<<(votingCount+waitingCount)-1)
 		}
 	}
 	return g
 }
 
 func TestClaimsOfThreeMembersRecoverNoGroupWithAQuorum(t *testing.T) {
-	for _, reason := range []recovery.Reason{recovery.ReasonSilentPeers, recovery.ReasonMissingLogs, recovery.ReasonHaltedLog} {
+	for _, reason := range []recovery.RemedyKind{recovery.RemedySilentPeers, recovery.RemedyMissingLogs, recovery.RemedyHaltedLog} {
 		g := buildGroupStatus(seat.Threshold, 3)
 		for _, status := range g.Members[seat.Threshold:] {
-			status.Reason, status.Silent = reason, seat.NewSet(0)
+			status.Remedy.Kind, status.Silent = reason, seat.NewSet(0)
 		}
 		_, err := g.PlanRecovery(RecoveryOptions{})
 		require.ErrorIs(t, err, ErrNotWaiting)
@@ -80,7 +80,7 @@ func TestPlanIsRefusedWithItsCause(t *testing.T) {
 		},
 		"no member waits": func(g *GroupStatus) {
 			for _, status := range g.Members[:5] {
-				status.Reason = recovery.ReasonNone
+				status.Remedy.Kind = recovery.RemedyNone
 			}
 		},
 	} {

@@ -34,7 +34,7 @@ func (g *GroupStatus) planSnapshotRecovery(state topology.StateID, holders seat.
 	for i, s := range g.Members {
 		if s != nil {
 			withoutLogs.Members[i] = &recovery.Status{
-				Reason: recovery.ReasonMissingLogs, BootID: s.BootID, HasShares: s.HasShares, IsRefused: s.IsRefused, Unreachable: s.Unreachable, State: state,
+				Remedy: recovery.Remedy{Kind: recovery.RemedyMissingLogs}, BootID: s.BootID, HasShares: s.HasShares, IsRefused: s.IsRefused, Unreachable: s.Unreachable, State: state,
 			}
 		}
 	}

@@ -14,15 +14,16 @@ import (
 // DescribeRemedy returns ownRemedy, which is for a fault outside the member, or else the member's remedy, followed by the advice for its recovery status. The options ascend by what they can lose.
 func DescribeRemedy(node int, ownRemedy string, status *recovery.Status) string {
 	group, _ := topology.LocateNode(node)
-	ownRemedy = cmp.Or(ownRemedy, describeMemberRemedy(node, &status.Remedy))
+	ownRemedy = cmp.Or(ownRemedy, describeMemberRemedy(node, &status.Remedy, status.Unreachable))
 	var options []string
-	switch status.Reason {
-	case recovery.ReasonSilentPeers:
+	switch status.Remedy.Kind {
+	case recovery.RemedySilentPeers:
 		options = adviseRestartCheck(node, status)
-	case recovery.ReasonMissingLogs:
+	case recovery.RemedyMissingLogs:
 		options = adviseMissingLogs(group, status)
-	case recovery.ReasonHaltedLog:
+	case recovery.RemedyHaltedLog:
 		options = []string{"a leader has given the members different entries: stop and replace it, and run `dilmun fleet recover`"}
+	default:
 	}
 	if status.NeedsKeyRecovery() && status.Snapshot.Index <= status.State.Index && (ownRemedy != "" || options != nil) {
 		options = append(options, "if no log with this node's member key survives, do not replace this node, and run `dilmun fleet recover --member-key NODE:KEY` as in the runbook")

@@ -10,9 +10,9 @@ import (
 )
 
 // describeMemberRemedy returns "" for a zero remedy.
-func describeMemberRemedy(node int, remedy *recovery.Remedy) string {
+func describeMemberRemedy(node int, remedy *recovery.Remedy, unreachable seat.Set) string {
 	group, _ := topology.LocateNode(node)
-	text := describeRemedyKind(node, remedy)
+	text := describeRemedyKind(node, remedy, unreachable)
 	if text != "" && remedy.MayLackCheckpoint {
 		text += "; if the rejoin does not end, run `dilmun fleet checkpoint`, because the recovered log may lack the present checkpoint"
 	}
@@ -23,13 +23,13 @@ func describeMemberRemedy(node int, remedy *recovery.Remedy) string {
 		" (--request FILE selects the machine); otherwise "+text, "; otherwise ")
 }
 
-func describeRemedyKind(node int, remedy *recovery.Remedy) string {
+func describeRemedyKind(node int, remedy *recovery.Remedy, unreachable seat.Set) string {
 	group, _ := topology.LocateNode(node)
 	nodes, replace := topology.ListNodes(group, remedy.Seats), fmt.Sprintf("run `dilmun node replace %d`", node)
 	readmitSelf := fmt.Sprintf("run `dilmun node readmit %d` if the machine stayed in safe custody, otherwise %s", node, replace)
 	readmitPeers := fmt.Sprintf("run `dilmun node readmit %s`, without any machine that left safe custody", strings.Trim(fmt.Sprint(nodes), "[]"))
-	startPeers := fmt.Sprintf("start or reconnect nodes %v", topology.ListNodes(group, remedy.Unreachable))
-	if remedy.Unreachable == 0 {
+	startPeers := fmt.Sprintf("start or reconnect nodes %v", topology.ListNodes(group, unreachable))
+	if unreachable == 0 {
 		startPeers = "follow the remedies of the members that do not vote"
 	}
 	switch remedy.Kind {
@@ -48,7 +48,7 @@ func describeRemedyKind(node int, remedy *recovery.Remedy) string {
 	case recovery.RemedyUnenrolledKey:
 		return replace + ", unless that order has been given"
 	case recovery.RemedyWithdrawnEntry:
-		return startPeers + "; if they cannot return, run " + formatOrders(group, remedy.Unreachable, "declare-lost %d", " and ")
+		return startPeers + "; if they cannot return, run " + formatOrders(group, unreachable, "declare-lost %d", " and ")
 	case recovery.RemedyForeignReplacement:
 		return "repeat " + formatOrders(group, remedy.Seats, "replace %d", " and ")
 	case recovery.RemedyBlockedReplacement:
@@ -56,7 +56,7 @@ func describeRemedyKind(node int, remedy *recovery.Remedy) string {
 	case recovery.RemedyRejoinWithoutQuorum:
 		return fmt.Sprintf("follow the remedies of the members that have a log; if they restore no quorum, stop nodes %v, keep their disks, start any machine that replaces them, and read the status again", nodes)
 	case recovery.RemedyUncertifiedRejoin:
-		if remedy.Unreachable != 0 {
+		if unreachable != 0 {
 			return startPeers + ", and stop any other process that runs in this seat"
 		}
 		return "stop any other process that runs in this seat"
@@ -78,7 +78,7 @@ func describeRemedyKind(node int, remedy *recovery.Remedy) string {
 	case recovery.RemedyMissingShards:
 		return "start every member of the group, and mount or put back the latest shard files of those that lack them; if those are lost for good, see declare-shards-lost in the runbook"
 	case recovery.RemedyBackfill:
-		if remedy.Seats&^remedy.Unreachable != 0 {
+		if remedy.Seats&^unreachable != 0 {
 			return ""
 		}
 		return fmt.Sprintf("start or reconnect one of nodes %v", nodes)

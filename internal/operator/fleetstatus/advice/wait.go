@@ -54,5 +54,5 @@ func DescribeWait(group uint16, status *recovery.Status) string {
 		text += "; it signs by order, but does not vote"
 	}
 	return strings.NewReplacer("NODES", fmt.Sprint(topology.ListNodes(group, remedy.Seats)), "COUNT", strconv.Itoa(remedy.Seats.GetSize()),
-		"UNREACHABLE", fmt.Sprint(topology.ListNodes(group, remedy.Unreachable)), "SHARDS", fmt.Sprint(remedy.Shards)).Replace(text)
+		"UNREACHABLE", fmt.Sprint(topology.ListNodes(group, status.Unreachable)), "SHARDS", fmt.Sprint(remedy.Shards)).Replace(text)
 }

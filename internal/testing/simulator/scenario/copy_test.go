@@ -10,7 +10,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
@@ -140,7 +139,7 @@ func TestOriginalDoesNotVoteWithoutALinkToTheInformedPeer(t *testing.T) {
 	require.Error(t, c.Nodes[1].RunCall(c.newCreateRequest(keyid.Ed25519, 1)).Err)
 	status := original.GetStatus()
 	require.Contains(t, status.WaitingFor, "a quorum")
-	require.Equal(t, recovery.ReasonNone, status.Recovery.Reason)
+	require.False(t, status.Recovery.AwaitsOrder())
 	c.requireRecovery()
 }
 
@@ -227,7 +226,7 @@ func TestOrderRecoversTwoWitnessedAndTwoRebootedMembers(t *testing.T) {
 	c.Nodes[1].Reboot()
 	startNodes(c.Nodes[:4]...)
 	c.requireUnproven(c.Nodes[:2]...)
-	require.Equal(t, recovery.ReasonNone, c.Nodes[2].GetStatus().Recovery.Reason)
+	require.False(t, new(c.Nodes[2].GetStatus().Recovery).AwaitsOrder())
 	c.abandonSeats(4, 5, 6)
 	require.Zero(t, c.Topology.Groups[0].Recovery.LostLogs)
 	c.waitForLeader(c.Nodes[:4]...).RefreshKey(c.keyID)
