@@ -190,7 +190,7 @@ func (s *Scheduler) chooseRefresh(view *View) (uint32, bool) {
 	backlogGap, sincePaced := min(evenGap/backlogSpeedup, maxBacklogGap), view.Now-s.pacedAt
 	// The leader asks in every iteration, so it visits the shards only if getPriority may select one.
 	hasUrgency := view.State.GetShardOverview().HasUrgency
-	hasBacklog := view.HasOverdueShard() || hasUrgency(groupstate.UrgencyRepaired) && !view.IsRepairRunning || len(view.Omitted) > 0
+	hasBacklog := view.HasOverdueShard() || hasUrgency(groupstate.UrgencyRepaired) && !view.IsRepairRunning || len(view.Omitted) > 0 || view.State.GetShardOverview().LostCount > 0
 	if sincePaced < evenGap && (sincePaced < backlogGap || !hasBacklog) && !hasUrgency(groupstate.UrgencyRequested) && !s.hasDemand(view.State) {
 		return 0, false
 	}
@@ -201,7 +201,8 @@ func (s *Scheduler) chooseRefresh(view *View) (uint32, bool) {
 			return priorityOverdue
 		case s.isRequested(view, number):
 			return priorityRequested
-		case sincePaced >= evenGap:
+		// The others repair a lost shard only after the refresh that shows its fourth share.
+		case sincePaced >= evenGap, shard.IsLost() && sincePaced >= backlogGap:
 			return priorityScheduled
 		// An early refresh would invalidate the running repairs of the same shard.
 		case shard.Urgency == groupstate.UrgencyRepaired && !view.IsRepairRunning && sincePaced >= backlogGap && !view.needsFormerShares(shard):

@@ -68,7 +68,7 @@ func TestGroupWithALostShardWorksWithoutIt(t *testing.T) {
 }
 
 func TestLostShardReturnsWithItsFourthShare(t *testing.T) {
-	c := startWithLostShard(t, pacedSettings)
+	c := startWithLostShard(t, onDemandSettings)
 	c.toggleShardFiles(c.Nodes[3])
 	c.WaitUntil(recoveryTimeout, "its refresh and repair", func() bool {
 		return c.IsConverged() && !slices.ContainsFunc(c.Nodes[:], func(node *simulator.Node) bool { return node.GetStatus().Recovery.LostShardCount > 0 })
