@@ -152,6 +152,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Review of layout, names and documentation](style-review.md)
 - [Second review of the bugs that have no fix](limits-without-a-fix.md)
 - [A first use, from the docs alone](new-user-trial.md)
+- [A manual of 30,000 words](short-manual.md)
 
 ## Bugs
 

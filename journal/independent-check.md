@@ -396,3 +396,19 @@ It found **no violation** and nothing inconclusive, in 37,257 signatures and 2,6
 Seed 31 ran for 6 minutes on one busy machine, with the scenarios that restore disks. At 4f18b32 it reported 1,961 violations of three causes:
 [false audit lines](bug-repeated-label-is-audited.md), a [refused request ID](bug-ignored-input.md) in lookups, and a rule of its own that did not know that outages move a deadline.
 With the two product fixes, the same seed gave no violation and nothing inconclusive. That run still had the old rule, which its timing did not trigger.
+
+## Orders, recovery, imports, namespaces and session keys
+
+These runs used 14 nodes on 5 or 6 saturated cores, at 40 to 60 sign calls per second. Each group ran every listed scenario.
+
+| commit | seed | scenarios | signatures | violations | inconclusive |
+| --- | --- | --- | --- | --- | --- |
+| 4b0bb5a8 | 1 | the 3 new ones | 7,267 | 0; 116 before a correction of the check | 0 |
+| 4b0bb5a8 | 2 | 9, with the restores and recovery orders | 18,997 | 1 of P6 | 1 answer after 2.05 s, beside a stall of 0.39 s |
+| 06b99c97 | 3 | 11 others | 11,060 | 0 | 0 |
+
+The check had expected `fleet recover` to end the pending delays even if every silent member returns with its log. The docs say that they only pause, and they did.
+That also showed a false sentence in `docs/api.md`, by which the delay starts again.
+
+**The violation of seed 2 is open.** A credential that had been revoked 2.4 s earlier signed 0.7 s after 3 members were paused, and got `no_quorum` after 1.75 s in place of `unauthenticated`.
+The 4 running members had the revocation. Each waits 300 ms before it refuses a credential, and the failovers past the paused members probably came between those waits; that is not traced. Nothing was signed.
