@@ -19,7 +19,7 @@ func TestClientPrefersTheMembersThatHaveTheirShares(t *testing.T) {
 	degraded := seat.NewSet(0, 1, 2)
 	for index := range degraded.All() {
 		ring := g.servers[index].config.Signer.Ring
-		ring.SetKeys(&keyring.ShardKeys{Shard: 1})
+		ring.SetKeys(&keyring.ShardKeys{Shard: 1, Slots: keyring.NewSlots(keyring.Slot{})})
 		require.True(t, ring.LacksShares())
 	}
 	pool := g.connectPool()
