@@ -173,10 +173,15 @@ func (r *Ring) HasAllKeys() bool {
 }
 
 // LacksShares reports whether this member cannot sign, or cannot for more than 1 in 1,000 shards.
+// The newest shard counts only once it has a key, because every member installs its shares some time after its record.
 func (r *Ring) LacksShares() bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return !r.isServing || (len(r.keys)-len(r.shares))*1000 > len(r.keys)
+	missingCount := len(r.keys) - len(r.shares)
+	if newest := r.keys[r.shardCount-1]; newest != nil && newest.Slots.Len() == 0 && r.shares[newest.Shard].values == nil {
+		missingCount--
+	}
+	return !r.isServing || missingCount*1000 > len(r.keys)
 }
 
 // SetUnproven publishes whether the member's disk may have been restored.
