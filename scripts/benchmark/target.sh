@@ -37,7 +37,7 @@ readonly wallet_flags=(--key-file "$keys" --owner passkey --labels --mix "ed2551
 
 mapfile -t cores < <(awk '/^Cpus_allowed_list/ { print $2 }' /proc/self/status | tr , '\n' | while IFS=- read -r first last; do seq "$first" "${last:-$first}"; done)
 # The delay line gets the last cores to itself, and the generators those that the nodes leave.
-network_core_count=$((${#cores[@]} >= 20 ? 3 : ${#cores[@]} >= 10 ? 2 : 1))
+network_core_count=$((${#cores[@]} >= 22 ? ${#cores[@]} / 5 : ${#cores[@]} >= 20 ? 3 : ${#cores[@]} >= 10 ? 2 : 1))
 shared_core_count=$((${#cores[@]} - network_core_count))
 node_core_count=$((shared_core_count >= 17 ? 14 : shared_core_count >= 7 ? shared_core_count * 3 / 4 : shared_core_count))
 network_cores=$(IFS=, && echo "${cores[*]:shared_core_count}")
@@ -53,7 +53,7 @@ start_network() {
     for node in ${region_nodes[region]}; do hosts+=("node$node,$(get_node_address "$node"),$region,1000"); done
   done
   (cd "$(dirname "$0")" && source ../toolchain.env && go build -o "$work_directory/delayline" ./delayline)
-  coproc network { GOGC=1000 GOMAXPROCS=8 exec taskset -c "$network_cores" "$work_directory/delayline" "$round_trips_ms" "${hosts[@]}"; }
+  coproc network { GOGC=1000 GOMAXPROCS=16 exec taskset -c "$network_cores" "$work_directory/delayline" "$round_trips_ms" "${hosts[@]}"; }
   read -r <&"${network[0]}"
   mount -t tmpfs tmpfs /run
   for host in "${hosts[@]}"; do

@@ -91,7 +91,7 @@ type network struct {
 	startTime    time.Time
 }
 
-// forwarder carries the packets that the hosts of one region send. The receivers' TCP runs in its writes, so one thread would not suffice.
+// forwarder carries the packets that one host sends. The receivers' TCP runs in its writes, so one thread per region would not suffice.
 type forwarder struct {
 	*network
 	packets packetHeap
@@ -159,21 +159,15 @@ func (f *forwarder) deliverPackets() *unix.Timespec {
 	return nil
 }
 
-func (f *forwarder) forwardPackets(region int) {
+func (f *forwarder) forwardPackets(source *host) {
 	runtime.LockOSThread()
-	var polls []unix.PollFd
-	sources := slices.DeleteFunc(slices.Clone(f.hosts), func(h *host) bool { return h.region != region })
-	for _, h := range sources {
-		polls = append(polls, unix.PollFd{Fd: int32(h.descriptor), Events: unix.POLLIN})
-	}
+	polls := []unix.PollFd{{Fd: int32(source.descriptor), Events: unix.POLLIN}}
 	for {
 		if _, err := unix.Ppoll(polls, f.deliverPackets(), nil); err != nil && !errors.Is(err, unix.EINTR) {
 			log.Fatal(err)
 		}
-		for index, poll := range polls {
-			if poll.Revents&unix.POLLIN != 0 {
-				f.readPackets(sources[index])
-			}
+		if polls[0].Revents&unix.POLLIN != 0 {
+			f.readPackets(source)
 		}
 	}
 }
@@ -194,9 +188,9 @@ func main() {
 	for isForwarding := false; lines.Scan(); isForwarding = true {
 		for _, h := range n.hosts {
 			h.isCutOff.Store(slices.Contains(strings.Fields(lines.Text()), h.name))
-		}
-		for region := 0; !isForwarding && region < len(n.roundTripsMS); region++ {
-			go (&forwarder{network: n}).forwardPackets(region)
+			if !isForwarding {
+				go (&forwarder{network: n}).forwardPackets(h)
+			}
 		}
 	}
 }
