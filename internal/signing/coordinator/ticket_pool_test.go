@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
@@ -88,7 +89,7 @@ func TestSpareTicketsLeaveTheStockToSessions(t *testing.T) {
 	g.Killed = seat.Full &^ signingtest.FirstSigners
 	require.Equal(t, signingtest.ECDSALatency, other.RequireSignature(keyid.ECDSA).Latency)
 
-	// Without the helpers, spare tickets get 64 VOLEs per second and peer, and leave some for a session.
+	// Without the helpers, spare tickets get 256 VOLEs per second and peer, and leave some for a session.
 	g.AdvanceTime(5 * time.Second)
 	*offerCount = 0
 	for range 1000 {
@@ -96,8 +97,22 @@ func TestSpareTicketsLeaveTheStockToSessions(t *testing.T) {
 		g.AdvanceTime(2 * time.Millisecond)
 	}
 	require.NotZero(t, *offerCount)
-	require.LessOrEqual(t, *offerCount, 2*64+16)
+	require.LessOrEqual(t, *offerCount, 2*256+32)
 	require.LessOrEqual(t, other.RequireSignature(keyid.ECDSA).Latency, signingtest.ECDSALatency)
+}
+
+func TestSpareTicketsStayWithinTheRateLimitOfTheCredential(t *testing.T) {
+	signingtest.UseDefaultSource(t)
+	g := newECDSAGroup(t, 1, seat.Full)
+	g.Topology.Credentials[0].RateLimit = 5
+	c, offerCount := g.ConnectClient(), 0
+	c.Connections[0] = g.Services[0].Signer.AttachClient(signer.ClientConfig{CredentialID: signingtest.CredentialID, Send: func([]byte) { offerCount++ }})
+	offerCount = 0
+	for range 100 {
+		sendTicketRequest(c, 0, signingtest.FirstSigners)
+		g.AdvanceTime(10 * time.Millisecond)
+	}
+	require.InDelta(t, 9, offerCount, 1)
 }
 
 func TestRequestForTicketsWithAnInvalidSetIsMalformed(t *testing.T) {

@@ -39,6 +39,9 @@ func (s *Signer) AttachClient(config ClientConfig) *Client {
 	c := &Client{config: config}
 	// Spare ECDSA offers may cost the group as much as spare nonces.
 	ticketRate := ClientOfferRate * admission.GetMaxCredits(keyid.ECDSA) / admission.GetMaxCredits(keyid.BIP340)
+	if credential := s.GetTopology().FindCredential(config.CredentialID); credential != nil && credential.RateLimit > 0 {
+		ticketRate = min(ticketRate, credential.RateLimit)
+	}
 	s.mutex.Lock()
 	s.credentials[config.CredentialID] = cmp.Or(s.credentials[config.CredentialID], &accounts{
 		offerLimiter: rate.NewLimiter(ClientOfferRate, ClientOfferRate), ticketLimiter: rate.NewLimiter(rate.Limit(ticketRate), ticketRate),

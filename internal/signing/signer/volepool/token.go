@@ -13,8 +13,8 @@ import (
 // the oldest is erased. None returns to its batch, because its token could still spend the sender's half.
 const maxTokenCount = 4096
 
-// spareOTRate bounds the OT, and the part of the reserve, that clients cause without signing. It is under half of what a member's share of the peak uses.
-const spareOTRate, spareOTBurst = 64, 16
+// spareOTRate bounds the OT, and the part of the reserve, that clients cause without signing. It is what a member's share of the burst uses, and serves 1,000 clients in 10 s.
+const spareOTRate, spareOTBurst = 256, 32
 
 func computeTag(half *vole.Half) [16]byte {
 	tag := oracle.Hash("token", half.Key[:])
