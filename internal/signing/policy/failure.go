@@ -51,10 +51,6 @@ func (t *failureTable) addFailure(members seat.Set, minPeriod time.Duration, now
 	}
 }
 
-func (t *failureTable) flagMember(member seat.Index, now time.Time) {
-	t.addFailure(seat.NewSet(member), FlagPeriod, now)
-}
-
 // clearFailures follows a signature. A flag stays.
 func (t *failureTable) clearFailures(signers seat.Set, now time.Time) {
 	for subset := signers; subset != 0; subset = (subset - 1) & signers {

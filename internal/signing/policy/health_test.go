@@ -55,6 +55,18 @@ func TestHedgeWaitsForTheRoundTripOfTheNextMember(t *testing.T) {
 	}
 }
 
+// One near member cannot replace two, so the requests that follow would go to the distant region.
+func TestTwoLateSignersMissOnlyAfterTheRoundTripOfTheSecondSubstitute(t *testing.T) {
+	f := newFixture()
+	f.measureRegions()
+	f.stopped = seat.NewSet(0, 1)
+	f.sendReplies(f.startRequest(keyid.Ed25519), seat.NewSet(2, 3), wire.Message{Status: wire.StatusSigned})
+	f.advanceTime(65 * time.Millisecond)
+	require.Zero(t, f.GetSilentMembers(0))
+	f.advanceTime(time.Millisecond)
+	require.Equal(t, f.stopped, f.GetSilentMembers(0))
+}
+
 func TestSilentMemberGetsProbesAtAGrowingInterval(t *testing.T) {
 	f := newFixture()
 	f.Machine.now, f.stopped = f.now, seat.NewSet(6)

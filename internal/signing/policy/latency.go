@@ -2,6 +2,7 @@ package policy
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -81,7 +82,7 @@ type timing struct{ roundTrip, mean, minHedgeDelay, hedgeDelay, expected time.Du
 
 func (m *Machine) getTiming(a *attempt) (t timing) {
 	// Waiting costs less than another set until the delay reaches the round trip of the nearest member that could take over.
-	t.roundTrip, t.minHedgeDelay = m.getRoundTrip(a.signers), max(m.getSubstituteRoundTrip(a.signers), MinClientHedgeDelay)
+	t.roundTrip, t.minHedgeDelay = m.getRoundTrip(a.signers), max(m.getSubstituteRoundTrip(a.signers, 1), MinClientHedgeDelay)
 	if !m.isClient() {
 		t.minHedgeDelay = max(t.minHedgeDelay, MinMemberHedgeDelay)
 	}
@@ -93,14 +94,16 @@ func (m *Machine) getTiming(a *attempt) (t timing) {
 	return t
 }
 
-// getSubstituteRoundTrip returns the shortest round trip of a responsive member outside signers, or 0 if there is none.
-func (m *Machine) getSubstituteRoundTrip(signers seat.Set) (shortest time.Duration) {
+// getSubstituteRoundTrip returns the round trip to the nearest count responsive members outside signers, or to as many as there are.
+func (m *Machine) getSubstituteRoundTrip(signers seat.Set, count int) time.Duration {
+	roundTrips := make([]time.Duration, 1, seat.Count)
 	for index := range (seat.Full &^ signers).All() {
-		if p := &m.peers[index]; p.silentSince.IsZero() && !p.isSuspect(m.now) && (shortest == 0 || p.latency.getRoundTrip() < shortest) {
-			shortest = p.latency.getRoundTrip()
+		if p := &m.peers[index]; p.silentSince.IsZero() && !p.isSuspect(m.now) {
+			roundTrips = append(roundTrips, min(p.latency.getRoundTrip(), retry.MaxHedgeDelay))
 		}
 	}
-	return shortest
+	slices.Sort(roundTrips)
+	return roundTrips[min(count, len(roundTrips)-1)]
 }
 
 func (m *Machine) isClient() bool { return m.config.OwnSeat == 0 }

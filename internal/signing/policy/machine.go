@@ -151,7 +151,7 @@ func (e Message) applyTo(m *Machine) {
 
 func (e Fault) applyTo(m *Machine) {
 	for member := range e.Members.All() {
-		m.failures.flagMember(member, m.now)
+		m.failures.addFailure(seat.NewSet(member), FlagPeriod, m.now)
 	}
 	m.failAttempt(e.AttemptID, e.Members)
 }

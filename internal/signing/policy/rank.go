@@ -36,9 +36,7 @@ type selection struct {
 func (m *Machine) selectSigners(r *request, avoided []seat.Set) (best selection) {
 	epochs := append(make([]uint64, 0, seat.Count+1), r.epoch)
 	for index := range r.claimants.All() {
-		if !slices.Contains(epochs, r.claims[index]) {
-			epochs = append(epochs, r.claims[index])
-		}
+		epochs = slices.Compact(append(epochs, r.claims[index]))
 	}
 	excluded := m.GetSilentMembers(0) | r.overloaded | r.declined.Filter(func(index seat.Index) bool { return r.isExcluded(seat.NewSet(index), m.now) })
 	latencies, order, proven := m.getExpectedLatencies(r), m.getTieOrder(r), m.getProvenSet(r)

@@ -114,8 +114,7 @@ func (e Request) applyTo(m *Machine) {
 // advanceRequest finishes r, or moves its wakeTime into the future.
 func (m *Machine) advanceRequest(r *request) {
 	wakeTime := r.Deadline
-	r.isBlocked = false
-	switch {
+	switch r.isBlocked = false; {
 	case len(r.attempts) == 0 && m.now.Before(r.flow.pauseEndTime):
 		m.finishRequest(r, 0, r.flow.rateLimitDenial)
 		return
@@ -233,7 +232,11 @@ func (m *Machine) superviseAttempts(r *request) (running []*attempt, delay time.
 			continue
 		}
 		if !a.hasMissed {
-			if remaining := m.getHedgeTime(a).Sub(m.now); remaining > 0 {
+			remaining := m.getHedgeTime(a).Sub(m.now)
+			if remaining <= 0 { // Only now is it known how many signers need a substitute.
+				remaining = a.startTime.Add(m.getSubstituteRoundTrip(a.signers, a.getSilentSigners().GetSize())).Sub(m.now)
+			}
+			if remaining > 0 {
 				delay, isLate = min(delay, remaining), false
 				continue
 			}
