@@ -29,6 +29,16 @@ func TestBacklogStartsAllProcessorsBesideBusyProcesses(t *testing.T) {
 	require.Equal(t, 1, runFor(backlogHoldTime, func(int) bool { return false }))
 }
 
+func TestLongWaitOfFewGoroutinesIsABacklog(t *testing.T) {
+	for probeWait, expected := range map[time.Duration]bool{minBacklogWait - 1: false, minBacklogWait: true} {
+		e := estimator{probeWait: probeWait}
+		for range maxBacklogCount {
+			e.addBacklogSample(e.backlogUptime+sampleInterval, 1)
+		}
+		require.Equal(t, expected, e.holdEndTime > 0)
+	}
+}
+
 func TestLoadedProcessFollowsARaisedLimit(t *testing.T) {
 	defer func(count, current int, isFixed bool) {
 		maxCount, isCountFixed = count, isFixed

@@ -28,8 +28,9 @@ const (
 	minExcess = time.Millisecond
 	maxExcess = 25 * time.Millisecond
 	// Beside other busy processes, a saturated processor gets less than loadPercent. So all processors
-	// also run for backlogHoldTime after minBacklogLength goroutines have waited in maxBacklogCount samples in a row.
-	// A few wait at any load, because the caller has just passed work to a worker, and the messages of a round arrive together.
+	// also run for backlogHoldTime after maxBacklogCount samples in a row in which minBacklogLength goroutines waited, or one for minBacklogWait.
+	// A few wait briefly at any load, because the caller has just passed work to a worker, and the messages of a round arrive together.
+	minBacklogWait   = 5 * time.Millisecond
 	minBacklogLength = 8
 	maxBacklogCount  = 5
 	backlogHoldTime  = time.Second
@@ -58,11 +59,13 @@ type estimator struct {
 	// backlogCount counts the consecutive samples with waiting goroutines. The last was at backlogUptime.
 	backlogCount               int
 	backlogUptime, holdEndTime time.Duration
+	// probeWait is the result of the last runProbe, or 0 if the last sample started none.
+	probeWait time.Duration
 }
 
 // addBacklogSample precedes addSample, once per sampleInterval. After a longer time the process was idle.
 func (e *estimator) addBacklogSample(uptime time.Duration, runnableCount uint64) {
-	if e.backlogCount++; runnableCount < minBacklogLength || uptime-e.backlogUptime > backlogHoldTime {
+	if e.backlogCount++; runnableCount < minBacklogLength && e.probeWait < minBacklogWait || uptime-e.backlogUptime > backlogHoldTime {
 		e.backlogCount = 0
 	}
 	if e.backlogUptime = uptime; e.backlogCount >= maxBacklogCount {
@@ -118,13 +121,23 @@ func sampleLoad(expectedTime time.Duration) {
 	if !isEnabled.Load() {
 		return
 	}
-	loadMutex.Lock()
+	// The kernel tends to preempt the holder in GetCPUTime, which would then stop all callers.
+	if expectedTime > 0 {
+		loadMutex.Lock()
+	} else if !loadMutex.TryLock() {
+		return
+	}
 	uptime := time.Since(startTime)
 	callCount++
 	isDue := uptime-load.backlogUptime >= sampleInterval
 	if isDue {
 		metrics.Read(backlogSample)
 		load.addBacklogSample(uptime, backlogSample[0].Value.Uint64())
+		if load.probeWait = 0; backlogSample[0].Value.Uint64() > 0 {
+			// That is the wait of a probe that has not ended by the next sample.
+			load.probeWait = sampleInterval
+			go runProbe(uptime)
+		}
 	}
 	hasChanged := (expectedTime > 0 || callCount%sampleCallCount == 0 || isDue) && load.addSample(uptime, GetCPUTime(), expectedTime)
 	loadMutex.Unlock()
@@ -132,6 +145,16 @@ func sampleLoad(expectedTime time.Duration) {
 		// runtime.GOMAXPROCS waits for the end of a garbage collection, which the caller must not.
 		go applyCount()
 		runtime.Gosched()
+	}
+}
+
+// runProbe measures the wait of a goroutine behind the runnable ones. A new goroutine would overtake them.
+func runProbe(startUptime time.Duration) {
+	runtime.Gosched()
+	loadMutex.Lock()
+	defer loadMutex.Unlock()
+	if load.backlogUptime == startUptime {
+		load.probeWait = time.Since(startTime) - startUptime
 	}
 }
 
