@@ -97,14 +97,15 @@ concurrent requests with mismatched signatures, and a valid one while they wait.
 Every 20 s the operators take one step: the first migrates to 2 of 3, and the others replace an operator, try an order with one approval, replace
 and retire the CA, or move the checkpoints. In each group 4 keys start a recovery of 5 minutes, of which one completes.
 
-The seed shuffles 29 scenarios, and each group starts at another third of them. After a fifth of the duration the third group is
+The seed shuffles 31 scenarios, and each group starts at another third of them. After a fifth of the duration the third group is
 added under load, and one group is overloaded.
 
 | fault | scenarios |
 | --- | --- |
 | kill | 1 to 3 members; 3 for longer than a refresh interval; repeatedly during start-up; all 7, of which 4 return first; 6, of which one catches up from the seventh |
 | pause | 3 members; 4 to 6 |
-| change of quorum | 3 members miss a disable, an enable, a handover and a creation, and return as 3 others leave; by kill and by pause |
+| change of quorum | 3 members miss a disable, an enable, a handover and a creation, and return as 3 others leave; by kill, by pause and by partition |
+| partition | 3 members from 4, while the clients reach both sides; the 3 may sign, and count as not current until a peer reports them so |
 | disk | 3 wiped; 3 wiped of exactly 4 that acknowledged a key; 3 data directories rolled back; 4 to 7 started with empty directories, which are then put back |
 | restore | 1 to 3 whole nodes, from before a refresh; 3 of exactly 4 that acknowledged changes, started beside the 3 that missed them while the fourth is down, with or without their witnesses; 1 such member, with a false `declare-intact` |
 | reboot | 3; all 7, of which 6 return first; one while 3 are down, with `declare-intact`; 4 to 6, while the others are destroyed and then replaced; 4 to 6 with `fleet recover`, while 1 to 3 of exactly 4 acknowledgers are silent |
@@ -406,6 +407,7 @@ These runs used 14 nodes on 5 or 6 saturated cores, at 40 to 60 sign calls per s
 | 4b0bb5a8 | 1 | the 3 new ones | 7,267 | 0; 116 before a correction of the check | 0 |
 | 4b0bb5a8 | 2 | 9, with the restores and recovery orders | 18,997 | 1 of P6 | 1 answer after 2.05 s, beside a stall of 0.39 s |
 | 06b99c97 | 3 | 11 others | 11,060 | 0 | 0 |
+| d4c87f7e | 4 | the 2 partitions | 5,315 | 0 | 0 |
 
 The check had expected `fleet recover` to end the pending delays even if every silent member returns with its log. The docs say that they only pause, and they did.
 That also showed a false sentence in `docs/api.md`, by which the delay starts again.

@@ -857,7 +857,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 13dac862 | In `TestQueryJoinsTheLinesOfEachEvent`, nodes 4 to 6 have an `audit.jsonl` too. | The fixture was wrong: a node always writes that file, and its absence is now a gap. No assertion changed. |
 | 9139d304 | The corrupt seat of the stall reports' tests also withholds probes during the attempt. | The same assertions. Since 3d4f44d2 its coordinator probes within that time, so it was truly not silent, and the test failed. |
 | b998dd52 | In the independent check, a configuration order needs the root, and an order for seats its own group. Revocations and changes of operators still need every group. | The check was wrong since the orders were serialized. It no longer reports such a success beside another group's outage, and now reports such a failure. Five new planted violations cover both sides. |
-| f0ef3ea4 | The independent check has three more clients and three more scenarios, so a seed gives another schedule. A zero share is allowed in an import shard's slot without a key, and no delay is due during `reboot_and_recover`. | Both exceptions concern only the new load, and are documented behaviour. No earlier rule or scenario changed. |
+| f0ef3ea4 | The independent check has three more clients and three more scenarios, and later two partitions, so a seed gives another schedule. A zero share is allowed in an import shard's slot without a key, and no delay is due during `reboot_and_recover`. | Both exceptions concern only the new load, and are documented behaviour. No earlier rule or scenario changed. |
 | 948c367e | `TestWithdrawalCancelsACommittedReplacement` becomes `TestWithdrawalLosesAgainstASignedReplacement`, with the same faults. | The expected failure asked a withdrawal to [undo a certificate](bug-withdrawal-applies-replacement.md). The test now requires that all agree on the winner, and that every key signs. A second model checked it. |
 | 83e07980 | `TestOfflineBackupCertifiesNoReplacedMachine` must pass. Its directory gets the empty survey that the command makes, and also replaces the CA. | Stricter. A second model checked it. |
 | The commit "Change the replay test of an import in log format 3" | `format4`'s test of row 5 pins that release's result, and is no expected failure. | A replay must not change. `groupstate/restore_test.go` has the present rule. |

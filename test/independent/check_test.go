@@ -498,6 +498,11 @@ func TestCheckerAcceptsAllowedHistories(t *testing.T) {
 			f.addRequest("revoke_sessions", "")
 			f.addRequest("sign", "permission_denied").Session = session
 		},
+		"signer that is cut off": func(f *fixture) {
+			f.addEvent(event{Op: "fault", Label: "cut_off"})
+			f.now += time.Second
+			f.addSignature(0, "")
+		},
 		"refusal during an overload": func(f *fixture) { f.addInterval("overload", time.Second); f.addRequest("sign", "overloaded") },
 		"newer topology ends the wait": func(f *fixture) {
 			f.addOrder("credential add c", "success")

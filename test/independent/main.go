@@ -80,6 +80,11 @@ func recordHistory(o options) (events []event, err error) {
 	if o.binary == "" || o.ratePerSecond <= 0 {
 		return nil, errors.New("--binary is required, and --rate must be positive")
 	}
+	if o.fleetDirectory == "" {
+		if err := enterNetworkNamespace(); err != nil {
+			return nil, fmt.Errorf("enter a network namespace: %w", err)
+		}
+	}
 	if o.outputDirectory == "" {
 		o.outputDirectory, err = os.MkdirTemp("", "dilmun-independent-")
 	} else {

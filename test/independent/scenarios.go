@@ -37,6 +37,8 @@ var scenarios = []scenario{
 	{"four_members", (*injector).runWithFourMembers},
 	{"swap_quorum_by_kill", func(i *injector) { i.swapQuorum(i.killNodes, i.startNodes) }},
 	{"swap_quorum_by_pause", func(i *injector) { i.swapQuorum(i.pauseNodes, i.resumeNodes) }},
+	{"partition", (*injector).partitionMinority},
+	{"swap_quorum_by_partition", (*injector).swapQuorumByPartition},
 	{"group_crash", (*injector).crashGroup},
 	{"restart_loop", (*injector).restartRepeatedly},
 	{"wipe", (*injector).wipeMinority},

@@ -43,7 +43,7 @@ func (s intervalSet) sumOverlap(start, end time.Duration) (sum time.Duration) {
 // nodeTimeline is what the faults and a node's own status say about it.
 type nodeTimeline struct {
 	absent    intervalSet // certainly dead or paused
-	disturbed intervalSet // possibly dead or paused
+	disturbed intervalSet // possibly dead, paused or cut off
 	current   intervalSet // undisturbed, and reports itself as current
 	voting    intervalSet // current, and waits for nothing
 	unproven  intervalSet // certainly without a proof that its disk was not restored
@@ -137,12 +137,12 @@ func buildTimeline(events []event) *timeline {
 		case e.Op == "fault" && e.Label == "reboot":
 		case e.Op == "fault" && e.Label == "change_disk":
 			node.diskChanges = append(node.diskChanges, interval{e.Start, e.End})
-		case e.Op == "fault" && (e.Label == "start" || e.Label == "resume"):
+		case e.Op == "fault" && (e.Label == "start" || e.Label == "resume" || e.Label == "reconnect"):
 			node.absent.setState(false, e.Start)
 			node.disturbed.setState(false, e.End)
 		case e.Op == "fault":
-			// SIGSTOP takes effect some time after the system call returns.
-			node.absent.setState(true, e.End+100*time.Millisecond)
+			// SIGSTOP takes effect some time after the system call returns. A member that is cut off may still sign.
+			node.absent.setState(e.Label != "cut_off", e.End+100*time.Millisecond)
 			node.disturbed.setState(true, e.Start)
 			node.current.setState(false, e.Start)
 			node.voting.setState(false, e.Start)
