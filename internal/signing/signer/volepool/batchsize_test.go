@@ -12,19 +12,17 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
-func TestBatchesGrowOnlyIfAllMembersAndLinksAllowIt(t *testing.T) {
+func TestBatchesGrowOnlyWhileTheyAreFast(t *testing.T) {
 	signingtest.UseDefaultSource(t)
 	const helperSeat, large, largest = 6, largeBatchSize, assisted.MaxCount
 	for name, test := range map[string]struct {
 		delay            time.Duration
 		maxDeliveredSize uint16
-		hasEarlierMember bool
 		expectedSizes    []uint16
 	}{
-		"fast links":                     {time.Millisecond, largest, false, []uint16{large, 2 * large, largest, largest}},
-		"a round trip of 66 ms":          {33 * time.Millisecond, largest, false, []uint16{large, large, large}},
-		"a member of an earlier release": {time.Millisecond, large, true, []uint16{large, large, large}},
-		"a link that loses large ones":   {time.Millisecond, large, false, []uint16{large, 2 * large, minBatchSize, large}},
+		"fast links":                     {time.Millisecond, largest, []uint16{large, 2 * large, largest, largest}},
+		"a round trip of 66 ms":          {33 * time.Millisecond, largest, []uint16{large, large, large}},
+		"a helper that drops large ones": {time.Millisecond, large, []uint16{large, 2 * large, minBatchSize, large}},
 	} {
 		g := newECDSAGroup(t, 1, seat.Full)
 		g.AdvanceTime(time.Second)
@@ -34,10 +32,6 @@ func TestBatchesGrowOnlyIfAllMembersAndLinksAllowIt(t *testing.T) {
 			var h header
 			if e.Kind != wire.KindPairwise || !wire.DecodeFixed(e.Payload[:headerSize], &h) {
 				return true
-			}
-			if h.Kind == kindHello && e.From == helperSeat && test.hasEarlierMember {
-				h.Name.Count = 0
-				e.Payload = append(wire.AppendFixed(nil, &h), e.Payload[headerSize:]...)
 			}
 			if h.Kind == assisted.KindOffer && e.From == 0 && e.To == 1 && h.Name.Sender == 1 {
 				sizes = append(sizes, h.Name.Count)

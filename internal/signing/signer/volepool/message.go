@@ -22,7 +22,6 @@ import (
 //	stale           | a shard 8 | its epoch 8 | the ID of each exchange with which S will not sign in it 8 |
 //	                | also sent, without an ID, when S applies the epoch |
 //	hello           | 1 in the answer |                                     to any member
-//	                | the count in its header is the largest batch that the author accepts |
 //	pause           |                                                       to all members
 const (
 	kindInvitation = assisted.KindCount + iota
@@ -115,12 +114,10 @@ func (p *Pool) ReceivePairwise(from seat.Index, payload []byte) {
 			p.scheduleSweepLocked(sweepDelay)
 		}
 		p.unreachable, link.peerReserveSize = p.unreachable.Without(from), reserveSize
-		if h.Incarnation != link.peerIncarnation {
-			if link.peerIncarnation != 0 {
-				p.eraseLinkLocked(from)
-			}
-			link.peerIncarnation, link.peerMaxBatchSize = h.Incarnation, 0
+		if h.Incarnation != link.peerIncarnation && link.peerIncarnation != 0 {
+			p.eraseLinkLocked(from)
 		}
+		link.peerIncarnation = h.Incarnation
 		p.dispatchMessageLocked(from, h.Kind, h.Name, payload[headerSize:])
 	})
 }
@@ -131,8 +128,8 @@ func (p *Pool) dispatchMessageLocked(from seat.Index, kind assisted.Kind, name e
 	isStart := kind == assisted.KindOffer || kind == kindInvitation || kind == kindSetupRequest
 	switch {
 	case kind == kindHello:
-		if p.links[from].peerMaxBatchSize = max(int(name.Count), largeBatchSize); len(body) == 0 {
-			p.sendHelloLocked(from, []byte{1})
+		if len(body) == 0 {
+			p.sendMessageLocked(from, kindHello, exchangeName{}, []byte{1})
 		}
 	case kind == kindPause:
 		p.pauseHelpersLocked()
@@ -152,10 +149,6 @@ func (p *Pool) dispatchMessageLocked(from seat.Index, kind assisted.Kind, name e
 	case kind == kindVOLERequest:
 		p.sendEndLocked(name, ^uint64(0))
 	}
-}
-
-func (p *Pool) sendHelloLocked(to seat.Index, body []byte) {
-	p.sendMessageLocked(to, kindHello, exchangeName{Count: assisted.MaxCount}, body)
 }
 
 func (p *Pool) sendEndLocked(name exchangeName, index uint64) {

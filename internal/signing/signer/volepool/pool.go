@@ -43,8 +43,7 @@ type pairLink struct {
 	// provenBatchSize is that of the largest batch since the last that was not fast.
 	provenBatchSize int
 	demand          decayingCount
-	// peerMaxBatchSize is 0 until a hello of this incarnation has announced it.
-	peerReserveSize, peerMaxBatchSize int
+	peerReserveSize int
 	// failuresExpireAt is when the failed checks are forgotten, at one per failureInterval.
 	failuresExpireAt time.Time
 	// startLimiters is indexed by the peer's partner in an exchange, because a corrupt partner can make an honest peer send.
@@ -187,7 +186,7 @@ func (p *Pool) resetLinkLocked(peer seat.Index) {
 	p.revokeLeasesLocked(seat.NewSet(peer), func(lease *Lease) bool { return lease.Peers.Has(peer) })
 	p.links[peer].ownIncarnation = wire.GenerateID()
 	p.eraseLinkLocked(peer)
-	p.sendHelloLocked(peer, nil)
+	p.sendMessageLocked(peer, kindHello, exchangeName{}, nil)
 }
 
 // resetUnauthorizedLinksLocked covers the seats that have been frozen, have expired, or are being replaced.

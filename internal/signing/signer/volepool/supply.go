@@ -20,8 +20,8 @@ const (
 	// A batch from helpers shares 11 key exchanges among at least minBatchSize VOLEs, and among batchFactor times the demand or the reserve.
 	minBatchSize = 32
 	batchFactor  = 8
-	// A batch above largeBatchSize needs all members to announce a higher limit, and adds at most half of its target to the reserve.
-	// It also needs one of half its size to have taken less than fastBatchTime, so that it is not late on a slow link.
+	// A batch above largeBatchSize adds at most half of its target to the reserve.
+	// It needs one of half its size to have taken less than fastBatchTime, so that it is not late on a slow link.
 	largeBatchSize = 512
 	fastBatchTime  = helperDelay / 2
 	// The reserve serves for reservePeriod while a member is away. Refreshes bar it from more and more shards, so it is replaced
@@ -128,7 +128,6 @@ func (p *Pool) requestBatchLocked(peer seat.Index) {
 	})
 }
 
-// selectBatchSizeLocked also asks the members for their limit that have announced none, if it matters.
 func (p *Pool) selectBatchSizeLocked(peer seat.Index) int {
 	link := &p.links[peer]
 	if !link.helperFailureTime.IsZero() {
@@ -139,14 +138,7 @@ func (p *Pool) selectBatchSizeLocked(peer seat.Index) int {
 	if size, targetSize := p.measureReserveLocked(peer); size < targetSize {
 		count = max(count, min(batchFactor*targetSize, largeBatchSize), targetSize/2)
 	}
-	limit := min(2*link.provenBatchSize, assisted.MaxCount)
-	for member := range p.getPeers().All() {
-		announced := p.links[member].peerMaxBatchSize
-		if limit = min(limit, announced); announced == 0 && count > largeBatchSize {
-			p.sendHelloLocked(member, nil)
-		}
-	}
-	return min(count, max(limit, largeBatchSize))
+	return min(count, max(2*link.provenBatchSize, largeBatchSize), assisted.MaxCount)
 }
 
 // computeStartCost returns the part of startBudget that a batch of count VOLEs takes, or a setup if count is 0.
@@ -313,7 +305,7 @@ func (p *Pool) startRenewalLocked() bool {
 func (p *Pool) maintainLinkLocked(peer seat.Index) {
 	p.startRenewalLocked()
 	if p.unreachable.Has(peer) {
-		p.sendHelloLocked(peer, nil)
+		p.sendMessageLocked(peer, kindHello, exchangeName{}, nil)
 		return
 	}
 	link := &p.links[peer]
