@@ -23,6 +23,8 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [One rule for refusals: the backlog](backlog-rule.md)
 - [ECDSA's windows across distance](ecdsa-windows.md)
 - [The member path](member-path.md)
+- [The cost of a refusal](cost-of-a-refusal.md)
+- [The Go SDK's CPU time](sdk-cost.md)
 - [Recovery and key replacement with hundreds of clients](recovery-under-load.md)
 - [The CPU time of a Schnorr signature](schnorr-cost.md)
 - [Curve arithmetic](curve-arithmetic.md)

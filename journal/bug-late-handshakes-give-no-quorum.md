@@ -10,4 +10,16 @@ Some of those came from the members themselves, which no longer heard their peer
 A second attempt counted a waiting handshake as busy while another member had sent the alert. That passes the test below, and not the real case: of 300 new clients, 86 and 119 got `no_quorum` for `GetKey`,
 against 56, and over 280 for `EnableKey` either way. Most had no alert from any member within their timeout. So it was not kept: only the kernel answers such a client, as it does for a paused member.
 
-**Test.** `TestLateHandshakesOfABusyGroupAreNoOutage` is expected to fail.
+## Narrowed
+
+A completed handshake now counts as a busy alert, until the node answers a request. So does a waiting one beside another member's alert, which is the second attempt above. `TestLateHandshakesOfABusyGroupAreNoOutage` passes.
+The earlier runs may have starved their clients too: on 2 cores, calls with a timeout of 1.75 s took up to 7 s. These had 5 or 6, and the group 1.
+
+| `no_quorum` | 300 `GetKey` | 300 `EnableKey` | 400 `Sign` | 600 `GetKey` |
+| --- | --- | --- | --- | --- |
+| before | 52 | 104 | 24 | 424 |
+| **now**, two runs | 13, 0 | 4, 1 | 7, 0 | 84, 8 |
+| failed: accepts have their own CPU budget | 8 | 0, but 259 timed out after 30 s | 15 | 262 |
+| failed: no redial for 0.5 s after an alert | 0 | 0, but it took 24 s | 0 | 9 |
+
+With their own budget, the accepts fed so many drops that the members had no time for their log. **Still open:** a client that gets no byte from any member within its timeout cannot tell them from paused ones.

@@ -75,4 +75,4 @@ The first table took its figures from the flooding process, which was itself up 
 ## Lookups of labels: fixed for one client
 
 One SDK sent 2,000 lookups per second to a group on 2 cores. In the fourth second 62 were answered, and the others got `overloaded` at their deadline. Lookups now wait [as signatures do](backlog-rule.md), with 256 in flight per group.
-That second then had 1,081 answers, and refusals took 43 ms at the median. Each figure is one run on a busy machine. Many clients can still overload a group together, because members grant no credits for lookups.
+That second then had 1,081 answers, and refusals took 43 ms at the median. Each figure is one run on a busy machine. [The cost of a refusal](cost-of-a-refusal.md) has the fix for many clients, and later figures of all interfaces.

@@ -59,7 +59,8 @@ A model's review found these by reading:
 - One credential can take all spare tickets, and idle clients' nonces can keep `issuedCount` above its limit.
 - A restart drops the spooled audit lines of seat orders, and only their net effect is recorded.
 - An aborted response that is still being encoded after 2 s closes a shared connection.
-- `overload-cells.sh` isolates nodes without a network namespace of its own.
+- A Go SDK whose credential had just been revoked got `no_quorum` for `unauthenticated` beside 3 paused members, once. Each member's wait for a newer topology and each failover take 300 ms, probably in sequence.
+- A call with a timeout below 450 ms can report a silent group as `overloaded`, because its probes start after 300 ms.
 
 ## Not tried
 

@@ -864,3 +864,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 9e9bd092 | With the race detector, a refusal or late answer in a load's history or a command's error, and `no_capacity`, make a test inconclusive. | The accepted rule for that run missed these forms. Every other violation of a history still fails there, and the plain run asserts all. |
 | 0c32b1ed | `TestVeryDistantMembersSignAtTheStartOfAPartition` requires a signature. A burst of 250 at 110 ms, which had no test, is an expected failure of a known limit. | Stricter. The burst was reclassified, not fixed. The commit also changes the product. |
 | 1b6ab32c | `TestSlowFifthMemberKeepsAShortRefreshInterval` expects a known limit instead of a known issue. | The same sequence and assertion. It was reclassified, not fixed. The commit also changes the product. |
+| bd7b8289 | `TestLateHandshakesOfABusyGroupAreNoOutage` is no longer expected to fail. | Stricter: the same scenario and assertion, which now holds. The known issue remains for a client that no member answers, and has no test. |

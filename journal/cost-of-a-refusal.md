@@ -1,0 +1,69 @@
+# The cost of a refusal
+
+## Problem
+
+At 10 times the capacity, every interface should keep 75% of its goodput. If a signature costs s and a refusal r, goodput is (1 - 10 r/s) / (1 - r/s). So **r must be below s/37**.
+An SDK and the agent refuse in their own process, at no cost to the group. A client without them needs a node to refuse.
+
+## The measurement was wrong first
+
+`overload.sh` took the capacity from seconds 1 to 3 of an overload, in which the [first backlog](backlog-rule.md#cost) is refused. It found 963 per second where the group signed 1,530.
+The reference phases were then not saturated, and the surge began on an idle group. That gave 41% through a member and 58% for gRPC; with the right capacity the same binary had 82 and 37.
+
+The agent's timeouts were mostly the generator's. At 57,000 calls per second the agent used 0.4 cores, and the generator was 3 s behind.
+
+## Results
+
+Percent of the goodput at 10 times, in 3 alternating runs on a separate machine. The group had 2 cores, and for the agent 1, so that the generator kept up. No signature was invalid.
+
+| client | 4b0bb5a8 | 3cf70bcc |
+| --- | --- | --- |
+| `DisableDirectSigning`: Ed25519; ECDSA | 95, 67, 92; 107, 85, 79 | 95, 92, 93; 95, 86, 95 |
+| the agent's gRPC: Ed25519 on 8 connections; ECDSA on 1 | 99, 93, 94; 101, 78, 95 | 82, 86, 83; 89, 97, 88 |
+| Go SDK: 400 clients of Ed25519; 1 of ECDSA | 105, 95, 101; 97, 90, 90 | 97, 83, 85; 98, 81, 101 |
+| gRPC to the nodes, 7 connections | 31, 49, 28 | 28, 37, 36 |
+| JSON to the nodes, 840 connections | 1, 8, 2 | 0, 2, 3 |
+
+The agent's Ed25519 and the 400 clients fell by about 12 points. Their reference rose by about 10% with other changes of the nodes, and their surges did not. That was not traced.
+
+## The member path
+
+The [throttle](bug-overload-outlasts-cause.md#the-member-path-fixed) ended 0.5 s after a member's last refusal, even if it was refusing 90% itself. The members then verified and queued up to 7 times 2,048 requests.
+Now its own refusals prolong it, and it always bounds a client at 2,304 in flight. From 60% load to 16,000 per second, one run signed 1,180 per second, and refused 21 afterwards. The two changes were not timed apart.
+
+## Plain clients: the target is ill-posed with net/http
+
+Through a member s is 1.2 to 1.4 ms, so r may be 35 µs. Profiles of the nodes give 100 to 150 µs:
+
+| share of the nodes' CPU time, % | gRPC at 8,500/s | JSON at 13,000/s |
+| --- | --- | --- |
+| net/http's HTTP/2, its system calls, stacks and garbage | about 34 | about 50 |
+| Connect, decoding and the error | 19 | about 25 |
+
+So net/http alone takes 75 to 85 µs, and a handler that cost nothing would keep about half of the goodput.
+
+| option | verdict |
+| --- | --- |
+| Refuse before Connect, with a cached response | Not built. By the profiles it saves a fifth of r, for a second decoder of each protocol. |
+| Pace a connection's reads, or lower its stream limit | Not built. The calls then wait in order at the client, and arrive just before their deadline. It protects only other connections. |
+| Close a connection that is behind | Not built. It fails unrelated changes with an unknown outcome. |
+| Our own connection loop on x/net/http2's framer, which refuses on the reader | Drafted in 700 lines, and never run. It is the only option that could reach 35 µs. Rejected, because it would be our own unauthenticated attack surface. |
+
+One HTTP/2 connection also has a limit of its own. With 4,000 streams, `h2load` got 7,400 to 7,700 answers per second from an agent that used 2.6 of 4 cores, at a mean of 0.45 s.
+By reading, each frame passes between two goroutines, which wait behind the handlers.
+
+## HTTP/1.1
+
+Each request that waits needs another connection, and so a handshake. At 5,000 per second on one core, the group signed almost nothing even without the delay of refusals, in one run whose accepts had their [own budget](bug-late-handshakes-give-no-quorum.md#narrowed).
+A node cannot send `overloaded` through TLS without the handshake that it lacks the time for. At 13,000 per second the generator was itself 6 s behind.
+
+## Lookups of many clients
+
+Members grant no credits for lookups, so each client now halves its own while they take 825 ms, and adds 1 per round trip otherwise. 40 clients offered 3,000 per second to a group on one core, in one run each:
+
+| per second, in seconds 5 to 8 | answered | refused within 1 s | failed later |
+| --- | --- | --- | --- |
+| before | 0 | 690 to 1,000 | 2,000 to 2,310 |
+| now | 350 to 590 | 2,410 to 2,650 | 0 |
+
+The first 3 s still time out. That run preceded the rule that a lone late lookup changes nothing.
