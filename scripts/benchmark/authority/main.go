@@ -18,6 +18,7 @@ import (
 	"math"
 	mathrand "math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -28,7 +29,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 )
 
-const keyCount, roundCount, roundSize, concurrency = 300, 100, 300, 8
+const keyCount, roundSize, concurrency = 300, 100, 8
+
+// roundCounts is indexed by set. The first must resolve a difference of 1%.
+var roundCounts = [...]int{500, 50}
 
 type wallet struct {
 	keyID  string
@@ -102,14 +106,10 @@ func (v *variant) runRound(ctx context.Context, popularity *mathrand.Zipf, pids 
 	v.costs = append(v.costs, float64((getCPUTime(pids)-start).Microseconds())/roundSize)
 }
 
-// compareCosts returns the mean ratio of the rounds, and its standard error.
-func compareCosts(costs, baseline []float64) (mean, standardError float64) {
-	var squareMean float64
-	for i := range costs {
-		ratio := costs[i] / baseline[i]
-		mean, squareMean = mean+ratio/roundCount, squareMean+ratio*ratio/roundCount
-	}
-	return mean, math.Sqrt(max(squareMean-mean*mean, 0) / (roundCount - 1))
+// describeMedian returns the median of values, and its 95% confidence interval.
+func describeMedian(values []float64) string {
+	sorted, middle, margin := slices.Sorted(slices.Values(values)), len(values)/2, int(math.Sqrt(float64(len(values))))
+	return fmt.Sprintf("%.3f (%.3f to %.3f)", sorted[middle], sorted[middle-margin], sorted[middle+margin])
 }
 
 func main() {
@@ -128,19 +128,18 @@ func main() {
 		}),
 	}}
 	popularity := mathrand.NewZipf(mathrand.New(mathrand.NewPCG(1, 0)), 1.01, 1, keyCount-1)
-	for _, set := range sets {
-		for range roundCount {
+	for setIndex, set := range sets {
+		for range roundCounts[setIndex] {
 			for _, index := range mathrand.Perm(len(set)) {
 				set[index].runRound(ctx, popularity, os.Args[3:])
 			}
 		}
 		for _, v := range set {
-			var sum float64
-			for _, cost := range v.costs {
-				sum += cost
+			ratios := make([]float64, len(v.costs))
+			for i := range ratios {
+				ratios[i] = v.costs[i] / set[0].costs[i]
 			}
-			ratio, standardError := compareCosts(v.costs, set[0].costs)
-			fmt.Printf("%s: %.0f µs, ratio %.3f ± %.3f\n", v.name, sum/roundCount, ratio, standardError)
+			fmt.Printf("%s: %s µs, ratio %s\n", v.name, describeMedian(v.costs), describeMedian(ratios))
 		}
 	}
 }
