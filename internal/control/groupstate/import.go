@@ -135,7 +135,7 @@ func (s *State) prepareImport(request *auth.Request, outcome *Outcome) (func(), 
 	}
 	size := shard.Curve.GetPointSize()
 	slotKey := shard.PublicKeys[slot*size:][:size]
-	if err := s.verdicts.verifyOnce(func() error { return request.VerifyImport(s.Scope.ClusterID, slotKey) }, "import", request, slotKey); err != nil {
+	if err := s.getVerdicts().verifyOnce(func() error { return request.VerifyImport(s.Scope.ClusterID, slotKey) }, "import", request, slotKey); err != nil {
 		return nil, err
 	}
 	return func() {

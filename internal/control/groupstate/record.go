@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
@@ -233,36 +234,45 @@ func (s *State) verifySeals(record *Record) error {
 	return nil
 }
 
-// expandedKeys is the costly part of a new shard. The leader needs it twice: to check the record, and to apply it.
+// expandedKeys is the costly part of a new shard.
 type expandedKeys struct {
-	curve                curve.ID
 	weightSeed           [32]byte
 	publicKeys, checksum []byte
 }
 
-// expandKeys keeps its last result. The weight seed is a hash of keyVector.
-func (s *State) expandKeys(subject Subject, keyVector []byte) (keys expandedKeys, err error) {
-	keys = expandedKeys{curve: subject.Curve, weightSeed: DeriveWeightSeed(keyVector)}
-	if last := s.lastExpandedKeys; last.curve == keys.curve && last.weightSeed == keys.weightSeed {
-		return last, nil
+// keyExpansion computes the expandedKeys of a key vector once. The weight seed is a hash of that.
+type keyExpansion struct {
+	curve      curve.ID
+	weightSeed [32]byte
+	getKeys    func() (expandedKeys, error)
+}
+
+// expandKeys takes an untrusted subject and key vector.
+func (c *verdictCache) expandKeys(subject Subject, keyVector []byte) (expandedKeys, error) {
+	if expected := subject.SlotCount * subject.Curve.GetPointSize(); len(keyVector) != expected {
+		return expandedKeys{}, fmt.Errorf("the key vector has %d bytes, expected %d", len(keyVector), expected)
 	}
-	if keys.publicKeys, err = sharing.ExpandKeyVector(subject.Curve, keyVector); err != nil {
-		return keys, err
+	weightSeed := DeriveWeightSeed(keyVector)
+	c.mutex.Lock()
+	if c.expansion.curve != subject.Curve || c.expansion.weightSeed != weightSeed {
+		c.expansion = keyExpansion{subject.Curve, weightSeed, sync.OnceValues(func() (keys expandedKeys, err error) {
+			keys.weightSeed = weightSeed
+			if keys.publicKeys, err = sharing.ExpandKeyVector(subject.Curve, keyVector); err == nil {
+				weights := sharing.DeriveWeights(subject.Curve, weightSeed, len(keyVector)/subject.Curve.GetPointSize())
+				keys.checksum, err = sharing.ComputeKeyChecksum(subject.Curve, weights, keys.publicKeys)
+			}
+			return keys, err
+		})}
 	}
-	keys.checksum, err = sharing.ComputeKeyChecksum(subject.Curve, sharing.DeriveWeights(subject.Curve, keys.weightSeed, subject.SlotCount), keys.publicKeys)
-	if err == nil {
-		s.lastExpandedKeys = keys
-	}
-	return keys, err
+	getKeys := c.expansion.getKeys
+	c.mutex.Unlock()
+	return getKeys()
 }
 
 // buildShard returns the shard that a key generation record describes, at epoch 0.
 func (s *State) buildShard(record *Record) (*Shard, error) {
 	subject := record.Plan.Subject
-	if expected := subject.SlotCount * subject.Curve.GetPointSize(); len(record.KeyVector) != expected {
-		return nil, fmt.Errorf("the key vector has %d bytes, expected %d", len(record.KeyVector), expected)
-	}
-	keys, err := s.expandKeys(subject, record.KeyVector)
+	keys, err := s.getVerdicts().expandKeys(subject, record.KeyVector)
 	if err != nil {
 		return nil, err
 	}

@@ -203,9 +203,8 @@ type State struct {
 	loggedCache, candidateCache documentCache
 	effects                     Effects
 	// verdicts is nil until the first request.
-	verdicts         *verdictCache
-	lastExpandedKeys expandedKeys
-	joinedSteps      joinedSteps
+	verdicts    *verdictCache
+	joinedSteps joinedSteps
 }
 
 // Effects tells the caller of ApplyEntry what changed.

@@ -9,7 +9,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
-	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 )
 
 // These are the rules for the steps of a creation. A label and a request ID each have a
@@ -230,7 +229,7 @@ func (s *State) checkOwnerSignatures(request *auth.Request) error {
 	if len(request.NewOwnerSignatures) == 0 {
 		return nil
 	}
-	err := s.verdicts.verifyOnce(func() error { return ownership.VerifyCreation(request, s.Scope.ClusterID) }, "owners", request)
+	err := s.getVerdicts().verifyOwners(request, s.Scope.ClusterID)
 	if err != nil && !request.CoversOwnerSignatures(s.topology) {
 		return &UnloggedDenialError{Denial: err}
 	}

@@ -26,6 +26,9 @@ func (m *Member) applyEntries() {
 			return
 		}
 	}
+	if next := m.state.Index + 1; next <= m.store.GetLastIndex() && m.leadership == nil {
+		m.state.PrefetchEntry(func() []byte { return m.store.GetEntry(next).Data })
+	}
 	m.followLoggedTopology()
 }
 

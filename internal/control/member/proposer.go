@@ -61,6 +61,10 @@ func (m *Member) receiveCommand(from seat.Index, command *groupstate.Command) {
 func (m *Member) queueCommand(from seat.Index, command *groupstate.Command) {
 	if l := m.leadership; l != nil && l.queue.AddCommand(from, command, m.getUptime()) {
 		l.hasInput = true
+		// The request must wait for the entry in flight.
+		if command.Request != nil && m.state.Index < m.store.GetLastIndex() {
+			m.state.PrefetchRequest(command.Request)
+		}
 	}
 }
 
