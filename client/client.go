@@ -96,6 +96,7 @@ type session struct {
 	topology            atomic.Pointer[topology.Signed]
 	adoptionMutex       sync.Mutex
 	reservationFailures reservationFailures
+	affinities          affinities
 	// lookupQueues maps a group to its *lookupQueue.
 	lookupQueues sync.Map
 }

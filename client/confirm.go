@@ -46,6 +46,9 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 			return vote, err
 		},
 	}
+	if request.Operation == auth.CreateKey && request.HasTwoNames() && c.GetGroupCount() > 1 {
+		defer c.affinities.preferMember(&call)()
+	}
 	var tally routing.Tally[keyReport]
 	if c.onlyNode == nil {
 		tally.RequireAgreement(c.router, &call)

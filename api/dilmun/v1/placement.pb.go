@@ -275,6 +275,96 @@ func (x *DecideStepResponse) GetIsFormat1() bool {
 	return false
 }
 
+type PassNamesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 64 steps.
+	Steps         []*DecideStepRequest `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassNamesRequest) Reset() {
+	*x = PassNamesRequest{}
+	mi := &file_dilmun_v1_placement_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassNamesRequest) ProtoMessage() {}
+
+func (x *PassNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_placement_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassNamesRequest.ProtoReflect.Descriptor instead.
+func (*PassNamesRequest) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PassNamesRequest) GetSteps() []*DecideStepRequest {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+type PassNamesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It signs the root of a Merkle tree over what DecideStep would attest for each step.
+	Attestation   *Attestation `protobuf:"bytes,1,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassNamesResponse) Reset() {
+	*x = PassNamesResponse{}
+	mi := &file_dilmun_v1_placement_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassNamesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassNamesResponse) ProtoMessage() {}
+
+func (x *PassNamesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_placement_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassNamesResponse.ProtoReflect.Descriptor instead.
+func (*PassNamesResponse) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PassNamesResponse) GetAttestation() *Attestation {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 type EndorseStepsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 64 claims. Unless there is only one, the member asks no other group, and refuses a step that lacks a proof.
@@ -285,7 +375,7 @@ type EndorseStepsRequest struct {
 
 func (x *EndorseStepsRequest) Reset() {
 	*x = EndorseStepsRequest{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[3]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +387,7 @@ func (x *EndorseStepsRequest) String() string {
 func (*EndorseStepsRequest) ProtoMessage() {}
 
 func (x *EndorseStepsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[3]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +400,7 @@ func (x *EndorseStepsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndorseStepsRequest.ProtoReflect.Descriptor instead.
 func (*EndorseStepsRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{3}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EndorseStepsRequest) GetClaims() []*StepClaim {
@@ -332,7 +422,7 @@ type StepClaim struct {
 
 func (x *StepClaim) Reset() {
 	*x = StepClaim{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[4]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +434,7 @@ func (x *StepClaim) String() string {
 func (*StepClaim) ProtoMessage() {}
 
 func (x *StepClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[4]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +447,7 @@ func (x *StepClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepClaim.ProtoReflect.Descriptor instead.
 func (*StepClaim) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{4}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StepClaim) GetStep() *DecideStepRequest {
@@ -382,14 +472,16 @@ type PassProof struct {
 	Options       []byte `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
 	RosterVersion uint64 `protobuf:"varint,3,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	// One element per seat, which is empty if the member has not signed.
-	Signatures    [][]byte `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	Signatures [][]byte `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// The hashes that lead to the root that PassNames has signed, concatenated.
+	Path          []byte `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PassProof) Reset() {
 	*x = PassProof{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[5]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +493,7 @@ func (x *PassProof) String() string {
 func (*PassProof) ProtoMessage() {}
 
 func (x *PassProof) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[5]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +506,7 @@ func (x *PassProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassProof.ProtoReflect.Descriptor instead.
 func (*PassProof) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{5}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PassProof) GetRoute() *Route {
@@ -445,6 +537,13 @@ func (x *PassProof) GetSignatures() [][]byte {
 	return nil
 }
 
+func (x *PassProof) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 type EndorseStepsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attestation   *Attestation           `protobuf:"bytes,1,opt,name=attestation,proto3" json:"attestation,omitempty"`
@@ -454,7 +553,7 @@ type EndorseStepsResponse struct {
 
 func (x *EndorseStepsResponse) Reset() {
 	*x = EndorseStepsResponse{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[6]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +565,7 @@ func (x *EndorseStepsResponse) String() string {
 func (*EndorseStepsResponse) ProtoMessage() {}
 
 func (x *EndorseStepsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[6]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +578,7 @@ func (x *EndorseStepsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndorseStepsResponse.ProtoReflect.Descriptor instead.
 func (*EndorseStepsResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{6}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EndorseStepsResponse) GetAttestation() *Attestation {
@@ -497,7 +596,7 @@ type GetCapacityRequest struct {
 
 func (x *GetCapacityRequest) Reset() {
 	*x = GetCapacityRequest{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[7]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +608,7 @@ func (x *GetCapacityRequest) String() string {
 func (*GetCapacityRequest) ProtoMessage() {}
 
 func (x *GetCapacityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[7]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +621,7 @@ func (x *GetCapacityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCapacityRequest.ProtoReflect.Descriptor instead.
 func (*GetCapacityRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{7}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{9}
 }
 
 type GetCapacityResponse struct {
@@ -537,7 +636,7 @@ type GetCapacityResponse struct {
 
 func (x *GetCapacityResponse) Reset() {
 	*x = GetCapacityResponse{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[8]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +648,7 @@ func (x *GetCapacityResponse) String() string {
 func (*GetCapacityResponse) ProtoMessage() {}
 
 func (x *GetCapacityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[8]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +661,7 @@ func (x *GetCapacityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCapacityResponse.ProtoReflect.Descriptor instead.
 func (*GetCapacityResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{8}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetCapacityResponse) GetIsServing() bool {
@@ -605,7 +704,7 @@ type GetNamePageRequest struct {
 
 func (x *GetNamePageRequest) Reset() {
 	*x = GetNamePageRequest{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[9]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +716,7 @@ func (x *GetNamePageRequest) String() string {
 func (*GetNamePageRequest) ProtoMessage() {}
 
 func (x *GetNamePageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[9]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +729,7 @@ func (x *GetNamePageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamePageRequest.ProtoReflect.Descriptor instead.
 func (*GetNamePageRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{9}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetNamePageRequest) GetPageId() []byte {
@@ -658,7 +757,7 @@ type GetNamePageResponse struct {
 
 func (x *GetNamePageResponse) Reset() {
 	*x = GetNamePageResponse{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[10]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +769,7 @@ func (x *GetNamePageResponse) String() string {
 func (*GetNamePageResponse) ProtoMessage() {}
 
 func (x *GetNamePageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[10]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +782,7 @@ func (x *GetNamePageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamePageResponse.ProtoReflect.Descriptor instead.
 func (*GetNamePageResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{10}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetNamePageResponse) GetPage() []byte {
@@ -728,19 +827,24 @@ const file_dilmun_v1_placement_proto_rawDesc = "" +
 	"\tis_legacy\x18\x06 \x01(\bR\bisLegacy\x12!\n" +
 	"\fis_unrelated\x18\a \x01(\bR\visUnrelated\x12\x1d\n" +
 	"\n" +
-	"is_format1\x18\b \x01(\bR\tisFormat1\"C\n" +
+	"is_format1\x18\b \x01(\bR\tisFormat1\"F\n" +
+	"\x10PassNamesRequest\x122\n" +
+	"\x05steps\x18\x01 \x03(\v2\x1c.dilmun.v1.DecideStepRequestR\x05steps\"M\n" +
+	"\x11PassNamesResponse\x128\n" +
+	"\vattestation\x18\x01 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"C\n" +
 	"\x13EndorseStepsRequest\x12,\n" +
 	"\x06claims\x18\x01 \x03(\v2\x14.dilmun.v1.StepClaimR\x06claims\"i\n" +
 	"\tStepClaim\x120\n" +
 	"\x04step\x18\x01 \x01(\v2\x1c.dilmun.v1.DecideStepRequestR\x04step\x12*\n" +
-	"\x05proof\x18\x02 \x01(\v2\x14.dilmun.v1.PassProofR\x05proof\"\x94\x01\n" +
+	"\x05proof\x18\x02 \x01(\v2\x14.dilmun.v1.PassProofR\x05proof\"\xa8\x01\n" +
 	"\tPassProof\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.dilmun.v1.RouteR\x05route\x12\x18\n" +
 	"\aoptions\x18\x02 \x01(\fR\aoptions\x12%\n" +
 	"\x0eroster_version\x18\x03 \x01(\x04R\rrosterVersion\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x04 \x03(\fR\n" +
-	"signatures\"P\n" +
+	"signatures\x12\x12\n" +
+	"\x04path\x18\x05 \x01(\fR\x04path\"P\n" +
 	"\x14EndorseStepsResponse\x128\n" +
 	"\vattestation\x18\x01 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"\x14\n" +
 	"\x12GetCapacityRequest\"\xb7\x01\n" +
@@ -755,10 +859,11 @@ const file_dilmun_v1_placement_proto_rawDesc = "" +
 	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"c\n" +
 	"\x13GetNamePageResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x128\n" +
-	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation2\xca\x02\n" +
+	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation2\x92\x03\n" +
 	"\x10PlacementService\x12I\n" +
 	"\n" +
-	"DecideStep\x12\x1c.dilmun.v1.DecideStepRequest\x1a\x1d.dilmun.v1.DecideStepResponse\x12L\n" +
+	"DecideStep\x12\x1c.dilmun.v1.DecideStepRequest\x1a\x1d.dilmun.v1.DecideStepResponse\x12F\n" +
+	"\tPassNames\x12\x1b.dilmun.v1.PassNamesRequest\x1a\x1c.dilmun.v1.PassNamesResponse\x12L\n" +
 	"\vGetCapacity\x12\x1d.dilmun.v1.GetCapacityRequest\x1a\x1e.dilmun.v1.GetCapacityResponse\x12O\n" +
 	"\fEndorseSteps\x12\x1e.dilmun.v1.EndorseStepsRequest\x1a\x1f.dilmun.v1.EndorseStepsResponse\x12L\n" +
 	"\vGetNamePage\x12\x1d.dilmun.v1.GetNamePageRequest\x1a\x1e.dilmun.v1.GetNamePageResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
@@ -775,49 +880,55 @@ func file_dilmun_v1_placement_proto_rawDescGZIP() []byte {
 	return file_dilmun_v1_placement_proto_rawDescData
 }
 
-var file_dilmun_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_dilmun_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_dilmun_v1_placement_proto_goTypes = []any{
 	(*Route)(nil),                // 0: dilmun.v1.Route
 	(*DecideStepRequest)(nil),    // 1: dilmun.v1.DecideStepRequest
 	(*DecideStepResponse)(nil),   // 2: dilmun.v1.DecideStepResponse
-	(*EndorseStepsRequest)(nil),  // 3: dilmun.v1.EndorseStepsRequest
-	(*StepClaim)(nil),            // 4: dilmun.v1.StepClaim
-	(*PassProof)(nil),            // 5: dilmun.v1.PassProof
-	(*EndorseStepsResponse)(nil), // 6: dilmun.v1.EndorseStepsResponse
-	(*GetCapacityRequest)(nil),   // 7: dilmun.v1.GetCapacityRequest
-	(*GetCapacityResponse)(nil),  // 8: dilmun.v1.GetCapacityResponse
-	(*GetNamePageRequest)(nil),   // 9: dilmun.v1.GetNamePageRequest
-	(*GetNamePageResponse)(nil),  // 10: dilmun.v1.GetNamePageResponse
-	(*CreateKeysRequest)(nil),    // 11: dilmun.v1.CreateKeysRequest
-	(*Key)(nil),                  // 12: dilmun.v1.Key
-	(*Attestation)(nil),          // 13: dilmun.v1.Attestation
+	(*PassNamesRequest)(nil),     // 3: dilmun.v1.PassNamesRequest
+	(*PassNamesResponse)(nil),    // 4: dilmun.v1.PassNamesResponse
+	(*EndorseStepsRequest)(nil),  // 5: dilmun.v1.EndorseStepsRequest
+	(*StepClaim)(nil),            // 6: dilmun.v1.StepClaim
+	(*PassProof)(nil),            // 7: dilmun.v1.PassProof
+	(*EndorseStepsResponse)(nil), // 8: dilmun.v1.EndorseStepsResponse
+	(*GetCapacityRequest)(nil),   // 9: dilmun.v1.GetCapacityRequest
+	(*GetCapacityResponse)(nil),  // 10: dilmun.v1.GetCapacityResponse
+	(*GetNamePageRequest)(nil),   // 11: dilmun.v1.GetNamePageRequest
+	(*GetNamePageResponse)(nil),  // 12: dilmun.v1.GetNamePageResponse
+	(*CreateKeysRequest)(nil),    // 13: dilmun.v1.CreateKeysRequest
+	(*Key)(nil),                  // 14: dilmun.v1.Key
+	(*Attestation)(nil),          // 15: dilmun.v1.Attestation
 }
 var file_dilmun_v1_placement_proto_depIdxs = []int32{
-	11, // 0: dilmun.v1.DecideStepRequest.request:type_name -> dilmun.v1.CreateKeysRequest
+	13, // 0: dilmun.v1.DecideStepRequest.request:type_name -> dilmun.v1.CreateKeysRequest
 	0,  // 1: dilmun.v1.DecideStepRequest.route:type_name -> dilmun.v1.Route
 	0,  // 2: dilmun.v1.DecideStepResponse.route:type_name -> dilmun.v1.Route
-	12, // 3: dilmun.v1.DecideStepResponse.keys:type_name -> dilmun.v1.Key
-	13, // 4: dilmun.v1.DecideStepResponse.attestation:type_name -> dilmun.v1.Attestation
-	4,  // 5: dilmun.v1.EndorseStepsRequest.claims:type_name -> dilmun.v1.StepClaim
-	1,  // 6: dilmun.v1.StepClaim.step:type_name -> dilmun.v1.DecideStepRequest
-	5,  // 7: dilmun.v1.StepClaim.proof:type_name -> dilmun.v1.PassProof
-	0,  // 8: dilmun.v1.PassProof.route:type_name -> dilmun.v1.Route
-	13, // 9: dilmun.v1.EndorseStepsResponse.attestation:type_name -> dilmun.v1.Attestation
-	13, // 10: dilmun.v1.GetNamePageRequest.attestation:type_name -> dilmun.v1.Attestation
-	13, // 11: dilmun.v1.GetNamePageResponse.attestation:type_name -> dilmun.v1.Attestation
-	1,  // 12: dilmun.v1.PlacementService.DecideStep:input_type -> dilmun.v1.DecideStepRequest
-	7,  // 13: dilmun.v1.PlacementService.GetCapacity:input_type -> dilmun.v1.GetCapacityRequest
-	3,  // 14: dilmun.v1.PlacementService.EndorseSteps:input_type -> dilmun.v1.EndorseStepsRequest
-	9,  // 15: dilmun.v1.PlacementService.GetNamePage:input_type -> dilmun.v1.GetNamePageRequest
-	2,  // 16: dilmun.v1.PlacementService.DecideStep:output_type -> dilmun.v1.DecideStepResponse
-	8,  // 17: dilmun.v1.PlacementService.GetCapacity:output_type -> dilmun.v1.GetCapacityResponse
-	6,  // 18: dilmun.v1.PlacementService.EndorseSteps:output_type -> dilmun.v1.EndorseStepsResponse
-	10, // 19: dilmun.v1.PlacementService.GetNamePage:output_type -> dilmun.v1.GetNamePageResponse
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 3: dilmun.v1.DecideStepResponse.keys:type_name -> dilmun.v1.Key
+	15, // 4: dilmun.v1.DecideStepResponse.attestation:type_name -> dilmun.v1.Attestation
+	1,  // 5: dilmun.v1.PassNamesRequest.steps:type_name -> dilmun.v1.DecideStepRequest
+	15, // 6: dilmun.v1.PassNamesResponse.attestation:type_name -> dilmun.v1.Attestation
+	6,  // 7: dilmun.v1.EndorseStepsRequest.claims:type_name -> dilmun.v1.StepClaim
+	1,  // 8: dilmun.v1.StepClaim.step:type_name -> dilmun.v1.DecideStepRequest
+	7,  // 9: dilmun.v1.StepClaim.proof:type_name -> dilmun.v1.PassProof
+	0,  // 10: dilmun.v1.PassProof.route:type_name -> dilmun.v1.Route
+	15, // 11: dilmun.v1.EndorseStepsResponse.attestation:type_name -> dilmun.v1.Attestation
+	15, // 12: dilmun.v1.GetNamePageRequest.attestation:type_name -> dilmun.v1.Attestation
+	15, // 13: dilmun.v1.GetNamePageResponse.attestation:type_name -> dilmun.v1.Attestation
+	1,  // 14: dilmun.v1.PlacementService.DecideStep:input_type -> dilmun.v1.DecideStepRequest
+	3,  // 15: dilmun.v1.PlacementService.PassNames:input_type -> dilmun.v1.PassNamesRequest
+	9,  // 16: dilmun.v1.PlacementService.GetCapacity:input_type -> dilmun.v1.GetCapacityRequest
+	5,  // 17: dilmun.v1.PlacementService.EndorseSteps:input_type -> dilmun.v1.EndorseStepsRequest
+	11, // 18: dilmun.v1.PlacementService.GetNamePage:input_type -> dilmun.v1.GetNamePageRequest
+	2,  // 19: dilmun.v1.PlacementService.DecideStep:output_type -> dilmun.v1.DecideStepResponse
+	4,  // 20: dilmun.v1.PlacementService.PassNames:output_type -> dilmun.v1.PassNamesResponse
+	10, // 21: dilmun.v1.PlacementService.GetCapacity:output_type -> dilmun.v1.GetCapacityResponse
+	8,  // 22: dilmun.v1.PlacementService.EndorseSteps:output_type -> dilmun.v1.EndorseStepsResponse
+	12, // 23: dilmun.v1.PlacementService.GetNamePage:output_type -> dilmun.v1.GetNamePageResponse
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_placement_proto_init() }
@@ -832,7 +943,7 @@ func file_dilmun_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dilmun_v1_placement_proto_rawDesc), len(file_dilmun_v1_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,6 +38,8 @@ type Call[Response any] struct {
 	OnlyNode *Node
 	// Excluded members get no attempt and no probe, unless that leaves none.
 	Excluded seat.Set
+	// Preferred members are asked before others that are equally likely to answer.
+	Preferred seat.Set
 	// QuorumTimeout bounds the call, or for a write the time without a quorum.
 	// Zero selects DefaultQuorumTimeout.
 	QuorumTimeout time.Duration
@@ -232,7 +234,10 @@ func (e *execution[Response]) selectNode(now time.Time) *Node {
 		if degraded.Has(node.GetSeat()) {
 			return max(node.getSilence(now), failoverDelay)
 		}
-		return node.getSilence(now)
+		if silence := node.getSilence(now); silence > 0 || !e.Preferred.Has(node.GetSeat()) || e.failures[node.GetSeat()] != nil {
+			return silence
+		}
+		return -1
 	}
 	return slices.MinFunc(e.queue, func(a, b *Node) int { return cmp.Compare(getDelay(a), getDelay(b)) })
 }

@@ -28,7 +28,7 @@ func digestPair(a, b [32]byte) [32]byte {
 	return codec.ComputeDigest("endorsement-node", a, b)
 }
 
-// BuildEndorsementTree returns the root of a Merkle tree over at least one result of DigestStep, and the EndorsementPath of each.
+// BuildEndorsementTree returns the root of a Merkle tree over at least one digest of a step, and the path of each.
 func BuildEndorsementTree(digests [][32]byte) (root [32]byte, paths [][][32]byte) {
 	if len(digests) == 1 {
 		return digests[0], make([][][32]byte, 1)
@@ -42,6 +42,17 @@ func BuildEndorsementTree(digests [][32]byte) (root [32]byte, paths [][][32]byte
 		paths = append(paths, append(path, left))
 	}
 	return digestPair(left, right), paths
+}
+
+// ComputeEndorsementRoot returns the root to which an untrusted path leads from digest.
+func ComputeEndorsementRoot(digest [32]byte, path [][32]byte) ([32]byte, error) {
+	if len(path) > maxEndorsementDepth {
+		return digest, fmt.Errorf("the endorsement's path has %d hashes, expected at most %d", len(path), maxEndorsementDepth)
+	}
+	for _, sibling := range path {
+		digest = digestPair(digest, sibling)
+	}
+	return digest, nil
 }
 
 // DigestStep returns what a member of scope signs once it has followed the routes of the step's names from their homes.
@@ -71,12 +82,9 @@ func (s *State) checkEndorsement(step *auth.Request) error {
 	if !step.StepOptions.IsShortcut && !slices.ContainsFunc(step.SplitNames(), isLater) {
 		return nil
 	}
-	if depth := len(step.EndorsementPath); depth > maxEndorsementDepth {
-		return fmt.Errorf("the endorsement's path has %d hashes, expected at most %d", depth, maxEndorsementDepth)
-	}
-	digest := DigestStep(s.Scope, step)
-	for _, sibling := range step.EndorsementPath {
-		digest = digestPair(digest, sibling)
+	digest, err := ComputeEndorsementRoot(DigestStep(s.Scope, step), step.EndorsementPath)
+	if err != nil {
+		return err
 	}
 	return s.verifyEndorsement(digest, step.Endorsement)
 }

@@ -81,22 +81,51 @@ func (s placementService) GetCapacity(ctx context.Context, _ *dilmunv1.GetCapaci
 	return s.placement.GetCapacity(ctx), nil
 }
 
-// EndorseSteps admits each claim's request by itself, and so charges it to its own credential.
-func (s placementService) EndorseSteps(ctx context.Context, message *dilmunv1.EndorseStepsRequest) (response *dilmunv1.EndorseStepsResponse, err error) {
-	ctx, start := context.WithValue(ctx, queryKey{}, true), time.Now()
-	defer func() { err = s.recordOutcome(ctx, auth.CreateKey, start, err) }()
-	if count := len(message.GetClaims()); count == 0 || count > groupstate.MaxEndorsedStepCount {
-		return nil, apierror.New(apierror.InvalidArgument, "claims has %d elements, expected 1 to %d", count, groupstate.MaxEndorsedStepCount)
+// serveCreations admits each of 1 to maxCount creations by itself, and so charges it to its own credential. It calls serve if all are admitted.
+func serveCreations[Response any](ctx context.Context, s *Server, creations []*dilmunv1.CreateKeysRequest, maxCount int, serve func([]*auth.Request) (*Response, error)) (_ *Response, err error) {
+	start, requests := time.Now(), make([]*auth.Request, len(creations))
+	// The rejection of one creation says nothing about the others.
+	defer func() {
+		err = s.recordOutcome(ctx, auth.CreateKey, start, apierror.SetOutcome(err, apierror.OutcomeUnknown))
+	}()
+	if len(creations) == 0 || len(creations) > maxCount {
+		return nil, apierror.New(apierror.InvalidArgument, "the call has %d creations, expected 1 to %d", len(creations), maxCount)
 	}
-	var claims []placement.Claim
-	for _, claim := range message.GetClaims() {
-		request, err := s.beginRequest(ctx, auth.CreateKey, cmp.Or(claim.GetStep().GetRequest(), &dilmunv1.CreateKeysRequest{}), start)
-		if err != nil {
+	for i, creation := range creations {
+		if requests[i], err = s.beginRequest(ctx, auth.CreateKey, cmp.Or(creation, &dilmunv1.CreateKeysRequest{}), start); err != nil {
 			return nil, err
 		}
-		claims = append(claims, placement.Claim{Request: request, Message: claim})
 	}
-	return s.placement.EndorseSteps(ctx, claims)
+	return serve(requests)
+}
+
+func (s placementService) EndorseSteps(ctx context.Context, message *dilmunv1.EndorseStepsRequest) (*dilmunv1.EndorseStepsResponse, error) {
+	var creations []*dilmunv1.CreateKeysRequest
+	for _, claim := range message.GetClaims() {
+		creations = append(creations, claim.GetStep().GetRequest())
+	}
+	ctx = context.WithValue(ctx, queryKey{}, true)
+	return serveCreations(ctx, s.Server, creations, groupstate.MaxEndorsedStepCount, func(requests []*auth.Request) (*dilmunv1.EndorseStepsResponse, error) {
+		claims := make([]placement.Claim, len(requests))
+		for i, claim := range message.GetClaims() {
+			claims[i] = placement.Claim{Request: requests[i], Message: claim}
+		}
+		return s.placement.EndorseSteps(ctx, claims)
+	})
+}
+
+func (s placementService) PassNames(ctx context.Context, message *dilmunv1.PassNamesRequest) (*dilmunv1.PassNamesResponse, error) {
+	var creations []*dilmunv1.CreateKeysRequest
+	for _, step := range message.GetSteps() {
+		creations = append(creations, step.GetRequest())
+	}
+	return serveCreations(ctx, s.Server, creations, groupstate.MaxEndorsedStepCount, func(requests []*auth.Request) (*dilmunv1.PassNamesResponse, error) {
+		passes := make([]placement.Pass, len(requests))
+		for i, step := range message.GetSteps() {
+			passes[i] = placement.Pass{Request: requests[i], Message: step}
+		}
+		return s.placement.PassNames(ctx, passes)
+	})
 }
 
 func (s placementService) GetNamePage(ctx context.Context, message *dilmunv1.GetNamePageRequest) (*dilmunv1.GetNamePageResponse, error) {

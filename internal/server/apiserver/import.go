@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -51,20 +50,15 @@ func (s *Server) serveReservation(ctx context.Context, request *auth.Request, at
 	return apiwire.EncodeRelease(s.config.Node, release), nil
 }
 
-// CreateImports admits each creation by itself, and so charges it to its own credential.
-func (s importService) CreateImports(ctx context.Context, message *dilmunv1.CreateImportsRequest) (_ *dilmunv1.CreateImportsResponse, err error) {
-	start, creations := time.Now(), message.GetCreations()
-	defer func() {
-		err = s.recordOutcome(ctx, auth.CreateKey, start, apierror.SetOutcome(err, apierror.OutcomeUnknown))
-	}()
-	if len(creations) == 0 || len(creations) > apiwire.MaxImportCount || slices.ContainsFunc(creations, func(c *dilmunv1.CreateKeysRequest) bool { return c.GetImported() == nil }) {
-		return nil, apierror.New(apierror.InvalidArgument, "creations has %d elements, expected 1 to %d that each have the field imported", len(creations), apiwire.MaxImportCount)
-	}
-	requests := make([]*auth.Request, len(creations))
-	for i, creation := range creations {
-		if requests[i], err = s.beginRequest(ctx, auth.CreateKey, creation, start); err != nil {
-			return nil, err
-		}
+func (s importService) CreateImports(ctx context.Context, message *dilmunv1.CreateImportsRequest) (*dilmunv1.CreateImportsResponse, error) {
+	return serveCreations(ctx, s.Server, message.GetCreations(), apiwire.MaxImportCount, func(requests []*auth.Request) (*dilmunv1.CreateImportsResponse, error) {
+		return s.createImports(ctx, requests)
+	})
+}
+
+func (s *Server) createImports(ctx context.Context, requests []*auth.Request) (*dilmunv1.CreateImportsResponse, error) {
+	if index := slices.IndexFunc(requests, func(request *auth.Request) bool { return request.Import == nil }); index >= 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "creations[%d] lacks the field imported", index)
 	}
 	results, errs := make([]*dilmunv1.CreateImportResult, len(requests)), make([]error, len(requests))
 	var running sync.WaitGroup

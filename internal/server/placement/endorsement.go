@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
@@ -17,6 +19,8 @@ const (
 	// shortcutWait is how long an answer waits for the shortcut of its route, and shortcutTimeout how long the attempt continues.
 	shortcutWait    = 500 * time.Millisecond
 	shortcutTimeout = 30 * time.Second
+	// claimBatchTimeout is the time after which the claims of a batch are sent alone.
+	claimBatchTimeout = time.Second
 )
 
 // endorseStep returns step with the signatures of 4 members of this group that have followed its routes.
@@ -27,7 +31,7 @@ func (s *Service) endorseStep(ctx context.Context, step *auth.Request) (*auth.Re
 		return !isMatch && !route.isEmpty()
 	}
 	if !slices.ContainsFunc(s.listClaimedRoutes(step), isUnproven) {
-		if endorsed := s.claims.waitForBatch(ctx, claim, s.collectEndorsement); endorsed != nil {
+		if endorsed, err := s.claims.waitForBatch(ctx, claim, proto.Size(claim.Message), s.endorseBatch); err == nil {
 			return endorsed, nil
 		}
 	}
@@ -36,6 +40,12 @@ func (s *Service) endorseStep(ctx context.Context, step *auth.Request) (*auth.Re
 		return nil, apierror.SetOutcome(err, apierror.OutcomeUnknown)
 	}
 	return endorsed[0], nil
+}
+
+func (s *Service) endorseBatch(claims []Claim) ([]*auth.Request, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), claimBatchTimeout)
+	defer cancel()
+	return s.collectEndorsement(ctx, claims)
 }
 
 // collectEndorsement returns the steps of claims, which have their routes, with one endorsement of all.

@@ -81,7 +81,8 @@ func (s *Service) joinRoutes(ctx context.Context, request *auth.Request, first a
 			route := follower.route
 			route.NextGroup = target
 			isFull := isPinned(request) && !anchor.hasKeys && s.isNamedGroupFull(ctx, request, route)
-			next, err := submitStep(route, auth.StepOptions{Names: follower.names, IsNextGroupFull: isFull})
+			options := auth.StepOptions{Names: follower.names, IsNextGroupFull: isFull, HasLegacyLabel: label.flags.IsLegacy}
+			next, err := s.passName(ctx, request.WithStepOptions(options), route, isDirect)
 			if err != nil {
 				return nil, err
 			}

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -32,18 +31,19 @@ func getPassProof(ctx context.Context) *dilmunv1.PassProof {
 	return nil
 }
 
-// keepPassProof ignores any answer but a pass from a home to this group.
-func (s *Service) keepPassProof(ctx context.Context, request *auth.Request, route auth.Route, result *decision, signatures *roster.Signatures) {
-	last, isKept := ctx.Value(passProofKey{}).(*atomic.Pointer[dilmunv1.PassProof])
-	if isKept && route.Step == 0 && result.route == s.getPassTarget(route) && result.flags == (groupstate.StepFlags{}) {
-		last.Store(&dilmunv1.PassProof{
-			Route: encodeRoute(route), Options: codec.Marshal(request.StepOptions), RosterVersion: s.config.Router.GetRoster(route.Group).Version, Signatures: signatures[:],
-		})
+func setPassProof(ctx context.Context, proof *dilmunv1.PassProof) {
+	if last, isKept := ctx.Value(passProofKey{}).(*atomic.Pointer[dilmunv1.PassProof]); isKept {
+		last.Store(proof)
 	}
 }
 
-func (s *Service) getPassTarget(first auth.Route) auth.Route {
-	return auth.Route{Group: s.config.Group, Step: 1, BatchIndex: first.BatchIndex, BatchSize: first.BatchSize}
+func (s *Service) buildPassProof(step *dilmunv1.DecideStepRequest, signatures *roster.Signatures, path [][32]byte) *dilmunv1.PassProof {
+	version := s.config.Router.GetRoster(decodeRoute(step.GetRoute()).Group).Version
+	proof := &dilmunv1.PassProof{Route: step.GetRoute(), Options: step.GetOptions(), RosterVersion: version, Signatures: signatures[:]}
+	for _, sibling := range path {
+		proof.Path = append(proof.Path, sibling[:]...)
+	}
+	return proof
 }
 
 // matchPassProof returns the digest that the members of home must have signed, if proof concerns the way of the query's name to target.
@@ -52,10 +52,15 @@ func (s *Service) matchPassProof(proof *dilmunv1.PassProof, query *auth.Request,
 	options, err := DecodeStepOptions(proof.GetOptions())
 	target.NextGroup = 0
 	if err != nil || len(proof.GetSignatures()) != seat.Count || options.Names != query.StepOptions.Names || options.IsShortcut || options.IsFormat1Batch ||
-		route.Group != home || route.Step != 0 || target != s.getPassTarget(route) || int(home) >= len(s.config.Backend.GetTopology().Groups) {
+		route.Group != home || route.Step != 0 || target != buildPass(route, s.config.Group).route || int(home) >= len(s.config.Backend.GetTopology().Groups) {
 		return digest, false
 	}
-	return s.digestDecision(query.WithStepOptions(options), route, &decision{route: target}), true
+	var path [][32]byte
+	for rest := proof.GetPath(); len(rest) >= len(digest); rest = rest[len(digest):] {
+		path = append(path, [32]byte(rest))
+	}
+	digest, err = groupstate.ComputeEndorsementRoot(s.digestDecision(query.WithStepOptions(options), route, &decision{route: target}), path)
+	return digest, err == nil
 }
 
 // verifyPassProof reports whether 4 members of home attest that it has passed the query's name to target.

@@ -2,10 +2,12 @@ package placement_test
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
@@ -104,4 +106,48 @@ func TestBatchOfClaimsNeedsAProofOfEachRoute(t *testing.T) {
 		require.Equal(t, apierror.InvalidArgument, endorse(first, claim), name)
 	}
 	require.Equal(t, apierror.InvalidArgument, endorse())
+}
+
+func TestBatchOfPassesIsAttestedOnlyAsProposed(t *testing.T) {
+	c := startLogCluster(t)
+	buildPass := func(name string, nextGroup uint32) *dilmunv1.DecideStepRequest {
+		creation := signCreation(auth.Request{Label: c.findName(name, 0), RequestID: c.findName(name, 1)})
+		return &dilmunv1.DecideStepRequest{
+			Request: apiwire.EncodeCreateKeys(creation), Route: &dilmunv1.Route{Group: 1, NextGroup: nextGroup, BatchSize: 1}, Options: codec.Marshal(auth.StepOptions{Names: auth.RequestIDOnly}),
+		}
+	}
+	service := dilmunv1connect.NewPlacementServiceClient(c.openHTTPClient(c.Nodes[seat.Count]))
+	_, err := service.PassNames(t.Context(), &dilmunv1.PassNamesRequest{Steps: []*dilmunv1.DecideStepRequest{buildPass("raced", fullGroup)}})
+	require.NoError(t, err)
+	_, err = service.PassNames(t.Context(), &dilmunv1.PassNamesRequest{Steps: []*dilmunv1.DecideStepRequest{buildPass("other", 0), buildPass("raced", 0)}})
+	require.Equal(t, apierror.Conflict, apiwire.DecodeError(err).Code)
+	require.False(t, apierror.IsRejected(apiwire.DecodeError(err)))
+	_, err = service.PassNames(t.Context(), &dilmunv1.PassNamesRequest{})
+	require.Equal(t, apierror.InvalidArgument, apiwire.DecodeError(err).Code)
+	for _, name := range []string{"raced", "other"} {
+		expected := c.requireKeyID(client.CreateOptions{Label: c.findName(name, 0), RequestID: c.findName(name, 1)})
+		require.Equal(t, expected, c.requireKeyID(client.CreateOptions{RequestID: c.findName(name, 1)}))
+	}
+}
+
+func TestConcurrentSignUpsProveTheirPassesWithoutQueries(t *testing.T) {
+	var queryCount atomic.Int64
+	c := startLogCluster(t, func(config *apiserver.Config) { config.Backend = queryCounter{config.Backend, &queryCount} })
+	keyIDs := make([]string, 12)
+	var calls errgroup.Group
+	for i := range keyIDs {
+		calls.Go(func() error {
+			// A further member would follow the routes again.
+			key, err := c.sdk.WithNode(0).CreateKey(t.Context(), client.Ed25519, client.CreateOptions{Label: c.findName(fmt.Sprint("user", i), 0), RequestID: c.findName(fmt.Sprint("id", i), 1)})
+			if err == nil {
+				keyIDs[i] = key.ID
+			}
+			return err
+		})
+	}
+	require.NoError(t, calls.Wait())
+	require.Zero(t, queryCount.Load())
+	for i, expected := range keyIDs {
+		require.Equal(t, expected, c.requireKeyID(client.CreateOptions{RequestID: c.findName(fmt.Sprint("id", i), 1)}))
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
@@ -66,7 +67,10 @@ type Service struct {
 	quorums cache[uint16, *dilmunv1.GetCapacityResponse]
 	// announcements has an entry for this group once its start is recorded.
 	announcements cache[uint16, *struct{}]
-	claims        claimQueue
+	// claims gives each batch one endorsement, which the log verifies once.
+	claims batchQueue[Claim, *auth.Request]
+	// passQueues maps a home group to its *passQueue.
+	passQueues sync.Map
 }
 
 func (s *Service) getScope() roster.Scope {

@@ -213,7 +213,9 @@ func (s *Service) fetchDecision(ctx context.Context, request *auth.Request, rout
 	if result.rejection != nil {
 		return nil, result.rejection
 	}
-	s.keepPassProof(ctx, request, route, result, signatures)
+	if route.Step == 0 && result.isPass(route, s.config.Group) {
+		setPassProof(ctx, s.buildPassProof(message, signatures, nil))
+	}
 	return result, nil
 }
 

@@ -38,6 +38,9 @@ const (
 	// PlacementServiceDecideStepProcedure is the fully-qualified name of the PlacementService's
 	// DecideStep RPC.
 	PlacementServiceDecideStepProcedure = "/dilmun.v1.PlacementService/DecideStep"
+	// PlacementServicePassNamesProcedure is the fully-qualified name of the PlacementService's
+	// PassNames RPC.
+	PlacementServicePassNamesProcedure = "/dilmun.v1.PlacementService/PassNames"
 	// PlacementServiceGetCapacityProcedure is the fully-qualified name of the PlacementService's
 	// GetCapacity RPC.
 	PlacementServiceGetCapacityProcedure = "/dilmun.v1.PlacementService/GetCapacity"
@@ -53,6 +56,8 @@ const (
 type PlacementServiceClient interface {
 	// DecideStep has the group's log create one batch of keys or pass it to another group.
 	DecideStep(context.Context, *v1.DecideStepRequest) (*v1.DecideStepResponse, error)
+	// PassNames is DecideStep for first steps that each propose another group. It gives "conflict" unless the log has passed all as proposed.
+	PassNames(context.Context, *v1.PassNamesRequest) (*v1.PassNamesResponse, error)
 	// GetCapacity says how many keys the group can assign. It waits for neither the log nor the disk.
 	GetCapacity(context.Context, *v1.GetCapacityRequest) (*v1.GetCapacityResponse, error)
 	// EndorseSteps has a member of the steps' group follow the routes that lead to each, and sign all of them for its log, or none.
@@ -79,6 +84,12 @@ func NewPlacementServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(placementServiceMethods.ByName("DecideStep")),
 			connect.WithClientOptions(opts...),
 		),
+		passNames: connect.NewClient[v1.PassNamesRequest, v1.PassNamesResponse](
+			httpClient,
+			baseURL+PlacementServicePassNamesProcedure,
+			connect.WithSchema(placementServiceMethods.ByName("PassNames")),
+			connect.WithClientOptions(opts...),
+		),
 		getCapacity: connect.NewClient[v1.GetCapacityRequest, v1.GetCapacityResponse](
 			httpClient,
 			baseURL+PlacementServiceGetCapacityProcedure,
@@ -103,6 +114,7 @@ func NewPlacementServiceClient(httpClient connect.HTTPClient, baseURL string, op
 // placementServiceClient implements PlacementServiceClient.
 type placementServiceClient struct {
 	decideStep   *connect.Client[v1.DecideStepRequest, v1.DecideStepResponse]
+	passNames    *connect.Client[v1.PassNamesRequest, v1.PassNamesResponse]
 	getCapacity  *connect.Client[v1.GetCapacityRequest, v1.GetCapacityResponse]
 	endorseSteps *connect.Client[v1.EndorseStepsRequest, v1.EndorseStepsResponse]
 	getNamePage  *connect.Client[v1.GetNamePageRequest, v1.GetNamePageResponse]
@@ -111,6 +123,15 @@ type placementServiceClient struct {
 // DecideStep calls dilmun.v1.PlacementService.DecideStep.
 func (c *placementServiceClient) DecideStep(ctx context.Context, req *v1.DecideStepRequest) (*v1.DecideStepResponse, error) {
 	response, err := c.decideStep.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PassNames calls dilmun.v1.PlacementService.PassNames.
+func (c *placementServiceClient) PassNames(ctx context.Context, req *v1.PassNamesRequest) (*v1.PassNamesResponse, error) {
+	response, err := c.passNames.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -148,6 +169,8 @@ func (c *placementServiceClient) GetNamePage(ctx context.Context, req *v1.GetNam
 type PlacementServiceHandler interface {
 	// DecideStep has the group's log create one batch of keys or pass it to another group.
 	DecideStep(context.Context, *v1.DecideStepRequest) (*v1.DecideStepResponse, error)
+	// PassNames is DecideStep for first steps that each propose another group. It gives "conflict" unless the log has passed all as proposed.
+	PassNames(context.Context, *v1.PassNamesRequest) (*v1.PassNamesResponse, error)
 	// GetCapacity says how many keys the group can assign. It waits for neither the log nor the disk.
 	GetCapacity(context.Context, *v1.GetCapacityRequest) (*v1.GetCapacityResponse, error)
 	// EndorseSteps has a member of the steps' group follow the routes that lead to each, and sign all of them for its log, or none.
@@ -168,6 +191,12 @@ func NewPlacementServiceHandler(svc PlacementServiceHandler, opts ...connect.Han
 		PlacementServiceDecideStepProcedure,
 		svc.DecideStep,
 		connect.WithSchema(placementServiceMethods.ByName("DecideStep")),
+		connect.WithHandlerOptions(opts...),
+	)
+	placementServicePassNamesHandler := connect.NewUnaryHandlerSimple(
+		PlacementServicePassNamesProcedure,
+		svc.PassNames,
+		connect.WithSchema(placementServiceMethods.ByName("PassNames")),
 		connect.WithHandlerOptions(opts...),
 	)
 	placementServiceGetCapacityHandler := connect.NewUnaryHandlerSimple(
@@ -192,6 +221,8 @@ func NewPlacementServiceHandler(svc PlacementServiceHandler, opts ...connect.Han
 		switch r.URL.Path {
 		case PlacementServiceDecideStepProcedure:
 			placementServiceDecideStepHandler.ServeHTTP(w, r)
+		case PlacementServicePassNamesProcedure:
+			placementServicePassNamesHandler.ServeHTTP(w, r)
 		case PlacementServiceGetCapacityProcedure:
 			placementServiceGetCapacityHandler.ServeHTTP(w, r)
 		case PlacementServiceEndorseStepsProcedure:
@@ -209,6 +240,10 @@ type UnimplementedPlacementServiceHandler struct{}
 
 func (UnimplementedPlacementServiceHandler) DecideStep(context.Context, *v1.DecideStepRequest) (*v1.DecideStepResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.PlacementService.DecideStep is not implemented"))
+}
+
+func (UnimplementedPlacementServiceHandler) PassNames(context.Context, *v1.PassNamesRequest) (*v1.PassNamesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.PlacementService.PassNames is not implemented"))
 }
 
 func (UnimplementedPlacementServiceHandler) GetCapacity(context.Context, *v1.GetCapacityRequest) (*v1.GetCapacityResponse, error) {

@@ -15,9 +15,11 @@ import (
 // The second batch gets no answer.
 func TestClaimsShareTheNextBatchAndOutlastAFailedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var queue claimQueue
+		var queue batchQueue[Claim, *auth.Request]
 		var batchSizes []int
-		sendBatch := func(ctx context.Context, claims []Claim) (steps []*auth.Request, err error) {
+		sendBatch := func(claims []Claim) (steps []*auth.Request, err error) {
+			ctx, cancel := context.WithTimeout(t.Context(), claimBatchTimeout)
+			defer cancel()
 			if batchSizes = append(batchSizes, len(claims)); len(batchSizes) == 2 {
 				<-ctx.Done()
 			}
@@ -32,7 +34,8 @@ func TestClaimsShareTheNextBatchAndOutlastAFailedOne(t *testing.T) {
 		for i := range isEndorsed {
 			callers.Go(func() {
 				step := new(auth.Request)
-				isEndorsed[i] = queue.waitForBatch(t.Context(), Claim{Request: step}, sendBatch) == step
+				endorsed, _ := queue.waitForBatch(t.Context(), Claim{Request: step}, 0, sendBatch)
+				isEndorsed[i] = endorsed == step
 			})
 			synctest.Wait()
 		}
