@@ -16,11 +16,11 @@ import (
 func TestClaimsShareTheNextBatchAndOutlastAFailedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var queue batchQueue[Claim, *auth.Request]
-		var batchSizes []int
+		batchSizes := make(chan int, 70)
 		sendBatch := func(claims []Claim) (steps []*auth.Request, err error) {
 			ctx, cancel := context.WithTimeout(t.Context(), claimBatchTimeout)
 			defer cancel()
-			if batchSizes = append(batchSizes, len(claims)); len(batchSizes) == 2 {
+			if batchSizes <- len(claims); len(batchSizes) == 2 {
 				<-ctx.Done()
 			}
 			for _, claim := range claims {
@@ -40,7 +40,7 @@ func TestClaimsShareTheNextBatchAndOutlastAFailedOne(t *testing.T) {
 			synctest.Wait()
 		}
 		callers.Wait()
-		require.Equal(t, []int{1, 64, 5}, batchSizes)
+		require.Equal(t, []int{1, 64, 5, 0}, []int{<-batchSizes, <-batchSizes, <-batchSizes, len(batchSizes)})
 		for i := range isEndorsed {
 			require.Equal(t, i == 0 || i > 64, isEndorsed[i], i)
 		}
