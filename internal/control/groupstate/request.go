@@ -62,7 +62,7 @@ func appendKeys(keys []keyring.Key, shard *keyring.ShardKeys, slots SlotRange) [
 
 // prepareRequest returns an error only for a request that the log cannot decide.
 // It records the refusal of any other, so that no copy of it takes effect later.
-// VerifyRequests calls it concurrently, so only the returned function may write to the state.
+// CheckRequests calls it concurrently, so only the returned function may write to the state.
 func (s *State) prepareRequest(request *auth.Request) (func(), error) {
 	if err := s.checkGroup(request); err != nil {
 		return nil, err

@@ -149,7 +149,7 @@ func (s *State) runOnRequests(count int, task func(index int)) {
 	processors.RunInParallel(count, task)
 }
 
-// VerifyRequests verifies the signatures of untrusted requests in parallel, so that CheckCommand and ApplyEntry need not.
+// VerifyRequests verifies the signatures of untrusted requests in parallel, so that their application need not.
 func (s *State) VerifyRequests(requests []*auth.Request) {
 	// A single request gains nothing from being verified twice.
 	if s.topology == nil || len(requests) < 2 {

@@ -38,8 +38,7 @@ type pendingRequest struct {
 	done                          func(Reply)
 	submittedAt, sendAt, quorumAt time.Duration
 	// isCopy is true if a request with the same signature was pending at the submission.
-	isCopy     bool
-	isVerified bool
+	isCopy bool
 	// undecidedIndex is the last index of the state at which the request had no decision, or 0.
 	undecidedIndex uint64
 	// awaitedIndex is the entry that 4 members must acknowledge, or 0 while it is unknown.
@@ -145,7 +144,6 @@ func (t *Tracker) FailAll(err error) {
 // Advance sends what is due, and answers the requests that are complete or have timed out.
 func (t *Tracker) Advance(view *View) {
 	now := view.Now
-	t.verifyNewRequests(view)
 	t.requests = slices.DeleteFunc(t.requests, func(pending *pendingRequest) bool {
 		if view.hasQuorum() {
 			pending.quorumAt = now
@@ -174,17 +172,6 @@ func (t *Tracker) Advance(view *View) {
 		}
 		return true
 	})
-}
-
-// verifyNewRequests has the state verify together what checkUndecided is about to check.
-func (t *Tracker) verifyNewRequests(view *View) {
-	var unverified []*auth.Request
-	for _, pending := range t.requests {
-		if request := pending.request; !pending.isVerified && request.Operation.IsChange() && !request.FindOnly && !request.StepOptions.IsQuery {
-			unverified, pending.isVerified = append(unverified, request), true
-		}
-	}
-	view.State.VerifyRequests(unverified)
 }
 
 // findDecision is State.FindDecision. Only an entry can decide a request.
@@ -270,7 +257,8 @@ func (pending *pendingRequest) checkAccess(view *View, outcome *groupstate.Outco
 // checkUndecided returns the reason for which the log will not decide the request, or nil.
 func (pending *pendingRequest) checkUndecided(view *View) error {
 	operation := pending.request.Operation
-	mayBeDenied := operation.ProtectsOwner() || operation == auth.CreateKey && len(pending.request.NewOwnerSignatures) > 0
+	// The log decides a creation whose credential has signed its owners' signatures.
+	mayBeDenied := operation.ProtectsOwner() || operation == auth.CreateKey && len(pending.request.NewOwnerSignatures) > 0 && !pending.request.CoversOwnerSignatures(view.Topology)
 	if err := pending.request.Authenticate(view.Topology); err != nil || !mayBeDenied {
 		return err
 	}
