@@ -74,7 +74,7 @@ Seed 3094, of 200 more, ended with branches of 4 and 3. One of the 4 was restore
 The share survey still protects the keys. `TestLaterFilesOfAnotherBranchBlockNoRecovery` has that sequence, which needs the abandoned branch to be the longer one.
 
 After the serialized orders, 999 of seeds 1 to 1,000 passed (`-fork`). In seed 744 each branch had 3 members beside a new machine. The planner refused because that had no shard files,
-but did not type this as a lack of shares, so the simulated operator never removed the other branch's logs. The status now names that step too.
+but did not type this as a lack of shares, so the simulated operator never removed the other branch's logs. The status now names that step too. Seeds 1,001 to 2,200 then passed.
 
 CI once saw an order without effect, 85 ms after a survivor's start. A survivor named its earlier checkpoint only once it had heard a peer without a log, and the planner took its silence to mean
 that the present one suffices. It now names it whenever it lacks a quorum. The simulator showed that omission; 28 more runs on real processes did not show the failure, so the cause is inferred.

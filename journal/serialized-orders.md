@@ -90,10 +90,63 @@ Rows 25, 31, 39, 40, 42 and 65 keep their tests, which must pass. The others hav
 | 38 | `TestRestoredDirectoryWithAFailedOrderReachesNodesOfANewCA` |
 | bug 1.9 | `TestRecoveryOrderEndsASplitCommit` |
 
+## Large fleets
+
+`orders.sh` ran on one machine with Zen 5 cores, beside other work. Each row is one run of 280 nodes with 300,000 keys, at 2,000 Schnorr signatures/s.
+
+| cores, commit | order for 120 nodes | their start | their repair | refused | `fleet recover` with 14 dead | then a lookup, a signature and a change in each group | return of the 14 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 18, 8db2208c | 6.0 s | 3.5 s | 15.5 s | **7** of 200,000 | 4.8 s | 1.9 s | 9.1 s |
+| 24, 99ab1da9 | 4.4 s | 2.7 s | 5.8 s | 0 of 140,000 | 2.2 s | 1.5 s | 7.0 s |
+
+In the first run the repairs saturated the cores, of which other programs took a part, and a failed bulk creation had left 186,000 further keys. The refusals' codes were not recorded. Both runs listed every key at the end.
+
+Three earlier runs did not get past the creation of the keys. With one spare shard per curve, a bulk creation passes its batches from group to group, and those calls and their handshakes starve the key generation.
+With 63 nodes on 4 cores, 67,500 keys took over 110 s. The script now has enough spare shards, and creates the keys in steps.
+
+Every node holds the whole fleet's topology, so a version costs the square of the fleet's size. With 1,001 nodes the document has 170 KB.
+
+| change | CPU time per node and version |
+| --- | --- |
+| 4b0bb5a8 | 155 ms |
+| Decode a body once, and skip equal groups in the audit log's comparison with `reflect.DeepEqual` | 140 ms. That function visits each byte of an array, so it was as slow as the conversion that it replaced. |
+| Compare their JSON, share the decoded body, and let only the leader pass a document on | 85 ms |
+
+On 24 cores, of which the idle nodes took about 10 and other programs 4 to 6, three `credential add` in a row took 20.1, 10.3 and 8.5 s before the sharing and the leader's relay, and 11.2, 6.4 and 7.2 s after. `status` took 0.9 to 2.9 s.
+Each of those commands warned that dozens of groups had not confirmed, because it took one timeout of 4 members for an outage. It now asks again.
+
+A quiet machine with 32 cores then ran 4b0bb5a8 and c80901f0 alternately, 3 times each, with two commands per run. The later commit also has other changes to the nodes' CPU time.
+
+| 1,001 nodes | 4b0bb5a8 | c80901f0 |
+| --- | --- | --- |
+| `credential add` | 13.9, 9.5; 9.7, 8.1; 7.7, 7.3 s | 3.8, 3.5; 3.7, 4.0; 3.6, 3.1 s |
+| nodes that had confirmed it | 302 to 636 | 1,000 or 1,001 |
+| `status` | 0.6 to 0.8 s | 0.5 to 0.7 s |
+
+## Size
+
+The target was 2,000 lines fewer than at 9fe3d9d. These are the physical lines, without tests, of the files whose main job is an order or a recovery.
+
+| part | 9fe3d9d | 4b0bb5a8 | now |
+| --- | --- | --- | --- |
+| Commands, `client/order.go` and `delivery.go`, `ordering`, `rosterchain` | 3,029 | 3,837 | 3,860 |
+| `provision` | 3,589 | 3,467 | 3,486 |
+| `topology` | 1,955 | 2,823 | 2,907 |
+| `model/recovery`, the planner and the advice | 0 | 706 | 787 |
+| The log's rules for topologies, membership, recovery, erasure and restores | 1,944 | 1,276 | 1,302 |
+| A member's part, with its status and restart check | 1,156 | 1,624 | 1,662 |
+| The share survey | 0 | 432 | 432 |
+| total | 11,673 | 14,165 | 14,436 |
+
+So 4,800 lines, a third, would have to go. The redesign did delete what it named, except `grouplog/withdrawal`, but its estimate counted nothing for the replacement: the certification, the merge of orders, moves of the root and their conflicts.
+About 1,100 of the lines are features that 9fe3d9d lacked: the share survey, recovery from snapshots, lost groups and shards, earlier checkpoints, and the approvers in the audit log.
+A search found no function there that only tests call, apart from the SDK's `PushNodeTopology`. One reader of roster chains, one polling loop and one typed reason saved only about 40 lines.
+
+The largest remaining candidate is the manifest's record of former machines, with about 750 lines. If each replace order carried the machine's request, any directory could derive that record.
+It was not built: the orders of earlier releases lack the request, so the present path would stay beside the new one, and applied replacements could no longer leave the topology.
+
 ## What remains
 
-- The source for orders grew by about 1,600 lines, against a target of 2,000 fewer. Certification and the orders' merge rules outweigh the deleted resolutions. The manifest's bookkeeping of former machines (`follow.go`, `former.go`, `reversal.go`) and the parsers of earlier releases stay.
-- `scripts/benchmark/orders.sh` has run only on 21 nodes. Its defaults measure a lost region and a power cut on 280, and `orders.sh 1001 0` the time of an order on 1,001.
 - A withdrawal loses against a replacement that 4 members have signed. Its command then fails, and a second `--withdraw` reverses the replacement.
 - After a recovery or a move of the root, a revocation waits for a group that has never started, because the record of its start may be lost.
 - A move of the root discards a version that only the former root has, unless that returns first.
