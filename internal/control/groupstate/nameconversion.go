@@ -51,6 +51,16 @@ func (s *State) convertFormat1Digest(name *auth.Request, placement *Placement) *
 	return &converted
 }
 
+// isUnrelatedID is format1.IsUnrelatedID for the placement of name.
+func (s *State) isUnrelatedID(request, name *auth.Request, placement *Placement) bool {
+	return format1.IsUnrelatedID(request, name, func() format1.IDKey {
+		return format1.IDKey{
+			IsIndependent: placement.IsIndependent, HasTweak: s.hasBinding(placement.Outcome.Slots[0]),
+			IsOfOtherCreation: placement.Outcome.BodyDigest != digestParameters(name) || s.findOtherLabel(request, name) != nil,
+		}
+	})
+}
+
 func (s *State) awaitsConversion(step *auth.Request) bool {
 	return s.GetFormat1Group().AwaitsPages(step, func(label *auth.Request) bool { return s.findRecordedStep(label, 0, 0) != nil })
 }

@@ -109,19 +109,6 @@ func (s *State) findOtherLabel(request, name *auth.Request) *Placement {
 	return nil
 }
 
-// isUnrelatedID reports whether the label got a key of its own on purpose. Before
-// format 4, it did if the request ID had a key with another scheme or label, and in format 2 with another owner or count.
-func (s *State) isUnrelatedID(request, name *auth.Request, placement *Placement) bool {
-	if !request.StepOptions.HasLegacyLabel || name.Label == request.Label {
-		return false
-	}
-	// Format 2 recorded no request ID beside a label, so the ID takes the key of its first label at any later time.
-	if !placement.IsIndependent && s.hasBinding(placement.Outcome.Slots[0]) {
-		return false
-	}
-	return placement.Outcome.BodyDigest != digestParameters(name) || s.findOtherLabel(request, name) != nil
-}
-
 // checkNamedKeys returns the reason for which the request can never have the keys of one of its names.
 func (s *State) checkNamedKeys(request, name *auth.Request, placement *Placement) *apierror.Error {
 	switch route := name.GetRoute(); {

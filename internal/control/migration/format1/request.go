@@ -1,4 +1,4 @@
-// Package format1 has the rules that keep the names of log format 1 (release 51e2c67) resolving after the conversion.
+// Package format1 has the rules that keep the names of log format 1 (release 51e2c67) resolving after the conversion, and one for the labels of formats 2 and 3.
 //
 // A client of that format chose the group, and sent the batches of a creation as creations with the request IDs "ID", "ID#1"
 // and so on. The state has only hashes of those IDs and of the requests, so no conversion can relate the batches or find their
