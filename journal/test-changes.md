@@ -860,8 +860,10 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | f0ef3ea4 | The independent check has three more clients and three more scenarios, and later two partitions, so a seed gives another schedule. A zero share is allowed in an import shard's slot without a key, and no delay is due during `reboot_and_recover`. | Both exceptions concern only the new load, and are documented behaviour. No earlier rule or scenario changed. |
 | 948c367e | `TestWithdrawalCancelsACommittedReplacement` becomes `TestWithdrawalLosesAgainstASignedReplacement`, with the same faults. | The expected failure asked a withdrawal to [undo a certificate](bug-withdrawal-applies-replacement.md). The test now requires that all agree on the winner, and that every key signs. A second model checked it. |
 | 83e07980 | `TestOfflineBackupCertifiesNoReplacedMachine` must pass. Its directory gets the empty survey that the command makes, and also replaces the CA. | Stricter. A second model checked it. |
-| The commit "Change the replay test of an import in log format 3" | `format4`'s test of row 5 pins that release's result, and is no expected failure. | A replay must not change. `groupstate/restore_test.go` has the present rule. |
+| 9e43c0c2 | `format4`'s test of row 5 pins that release's result, and is no expected failure. | A replay must not change. `groupstate/restore_test.go` has the present rule. |
 | 9e9bd092 | With the race detector, a refusal or late answer in a load's history or a command's error, and `no_capacity`, make a test inconclusive. | The accepted rule for that run missed these forms. Every other violation of a history still fails there, and the plain run asserts all. |
 | 0c32b1ed | `TestVeryDistantMembersSignAtTheStartOfAPartition` requires a signature. A burst of 250 at 110 ms, which had no test, is an expected failure of a known limit. | Stricter. The burst was reclassified, not fixed. The commit also changes the product. |
 | 1b6ab32c | `TestSlowFifthMemberKeepsAShortRefreshInterval` expects a known limit instead of a known issue. | The same sequence and assertion. It was reclassified, not fixed. The commit also changes the product. |
 | bd7b8289 | `TestLateHandshakesOfABusyGroupAreNoOutage` is no longer expected to fail. | Stricter: the same scenario and assertion, which now holds. The known issue remains for a client that no member answers, and has no test. |
+| 7b49db2c | `TestNewMachinesTakeTheNamesOfALostGroup` is no expected failure. It gives `fleet declare-shards-lost`, and then requires 14 current nodes and a drain. | Stricter, with one more order. A second model checked it. |
+| 40335d58, 2bba9447, 75be0f32 | Tests follow `rosterchain` and the single typed reason. The new test of a returning lost shard has the default refresh interval. | The same assertions. The last is stricter. |
