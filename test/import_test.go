@@ -51,22 +51,28 @@ func TestImportContinuesAfterKillsOfTheImporterAndOfAMember(t *testing.T) {
 	c := startCluster(t, localcluster.Options{Settings: topology.Settings{ShardSize: 256}})
 	arguments := []string{"key", "import", "--file", c.writeImportFile(keyCount), "--json", "--profile", c.GetProfilePath()}
 	first := exec.CommandContext(c.ctx, executable, arguments...)
+	var stdout, stderr strings.Builder
+	first.Stderr = &stderr
 	output, err := first.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, first.Start())
 	firstLine, err := bufio.NewReader(output).ReadString('\n')
-	require.NoError(t, err)
+	if err != nil {
+		require.NoError(t, fmt.Errorf("no key was printed: %w; %w: %s", err, first.Wait(), &stderr))
+	}
 	require.NoError(t, first.Process.Kill())
 	require.Error(t, first.Wait())
 
-	var stdout, stderr strings.Builder
+	stderr.Reset()
 	second := exec.CommandContext(c.ctx, executable, arguments...)
 	second.Stdout, second.Stderr = &stdout, &stderr
 	require.NoError(t, second.Start())
 	leader := c.listNodesFromLeader()[0]
 	c.applyFault(history.ActionKill, leader)
 	c.applyFault(history.ActionStart, leader)
-	require.NoError(t, second.Wait(), stderr.String())
+	if err := second.Wait(); err != nil {
+		require.NoError(t, fmt.Errorf("%w: %s", err, &stderr))
+	}
 
 	lines := strings.SplitAfter(strings.TrimSuffix(stdout.String(), "\n"), "\n")
 	require.Len(t, lines, keyCount)
