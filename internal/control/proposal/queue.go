@@ -130,6 +130,7 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 	for _, c := range curve.IDs {
 		freeSlots[c] = view.State.CountFreeSlots(c)
 	}
+	// A request that cannot wait still asks for a shard, because only a successful generation ends a series of failures.
 	canGenerate := view.Scheduler.CanGenerate(view.State, view.Live)
 	checkRequests(view.State, q.items[:min(len(q.items), groupstate.MaxCommandCount)])
 	q.items = slices.DeleteFunc(q.items, func(item *queuedCommand) bool {
@@ -146,17 +147,19 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 		}
 		if request := command.Request; isFresh && request != nil && request.Operation == auth.CreateKey && request.Scheme.IsValid() {
 			keyCurve, slotCount := request.Scheme.GetCurve(), item.check.RequiredSlotCount
-			if canGenerate && freeSlots[keyCurve] < slotCount {
-				view.Scheduler.ExhaustedCurve = cmp.Or(view.Scheduler.ExhaustedCurve, keyCurve)
-				return false
+			if freeSlots[keyCurve] < slotCount {
+				if view.Scheduler.ExhaustedCurve = cmp.Or(view.Scheduler.ExhaustedCurve, keyCurve); canGenerate {
+					return false
+				}
 			}
 			freeSlots[keyCurve] = max(freeSlots[keyCurve]-slotCount, 0)
 		}
-		if request := command.Request; isFresh && request != nil && canGenerate && view.State.IsReservationDue(request) {
+		if request := command.Request; isFresh && request != nil && view.State.IsReservationDue(request) {
 			keyCurve := request.Scheme.GetCurve()
 			if _, freeCount := view.State.FindImportShard(request); freeCount == 0 {
-				view.Scheduler.ImportCurve = cmp.Or(view.Scheduler.ImportCurve, keyCurve)
-				return false
+				if view.Scheduler.ImportCurve = cmp.Or(view.Scheduler.ImportCurve, keyCurve); canGenerate {
+					return false
+				}
 			} else if isReserved[keyCurve] {
 				// The state does not show what the earlier reservation of this entry leaves.
 				return false

@@ -225,3 +225,30 @@ func TestThiefLearnsNoImportedKey(t *testing.T) {
 	require.NotZero(t, marks["import: tweak sent"])
 	require.NotZero(t, marks["import: share released to the thief"])
 }
+
+func TestRejectedRequestsRestartAFailedKeyGeneration(t *testing.T) {
+	for name, newRequest := range map[string]func(*cluster) *auth.Request{
+		"reservation": func(c *cluster) *auth.Request { return c.NewReservation(keyid.Ed25519, 1, 0).Request },
+		"creation above the spare keys": func(c *cluster) *auth.Request {
+			return c.newCreateRequest(keyid.Ed25519, c.GetCertifiedState().CountFreeSlots(curve.Ed25519)+1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startImportCluster(t)
+			slow, isSlow := c.listFollowers()[0], true
+			c.dropMessages(func(p *simulator.Packet, message *member.Message) bool {
+				return isSlow && p.From == slow && message.ExchangeResponse != nil
+			})
+			require.Error(t, c.Nodes[0].RunCall(newRequest(c)).Err) // It times out during the third exchange.
+			require.Equal(t, apierror.NoCapacity, apierror.GetCode(c.Nodes[0].RunCall(newRequest(c)).Err))
+			isSlow = false
+			c.AdvanceTime(20 * time.Second)
+			// The leader no longer lets a request wait for a shard, but must try again for the next one.
+			shardCount := len(c.GetCertifiedState().Shards)
+			c.Nodes[0].RunCall(newRequest(c))
+			c.AdvanceTime(time.Second)
+			require.Greater(t, len(c.GetCertifiedState().Shards), shardCount)
+			c.Nodes[0].RequireCall(newRequest(c))
+		})
+	}
+}
