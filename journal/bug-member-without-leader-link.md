@@ -25,8 +25,22 @@ A model reviewed the design. It found that a leader that had resigned or was dis
 A corrupt member can claim links, or fail `key refresh` by reporting a stopped seat as live; it could already force elections and fail that request.
 It can also pose as the leader of an isolated member. A copy from that absence then holds the key that the member uses for one lifetime after its return, as after a cut during a rotation.
 
-**Open.** If no member reaches all that run, scheduled refreshes still omit one, and its rejoin can wait (`TestScheduledRefreshHealsMembersThatNoLeaderReachesTogether`).
-That takes 4 cut links among 7 members, and fewer while some are down. No single leader can serve all then; relayed exchanges were not tried.
-By reading, `key refresh` also misses a member that is 3 or more links away from each of 4 others.
+**No member reaches all.** That takes 4 cut links among 7 members, and scheduled refreshes then omitted one member for ever. Leaders now take turns.
+Heartbeats carry sets of links instead of counts. A member with a link that the leader lacks replaces it at once if it has the leader's links too, and otherwise after 1 to 1.6 turns.
+
+| option | verdict |
+| --- | --- |
+| Relay the exchange, the rotation and the rejoin through a peer | Not built. It would also serve `key refresh`, but needs routes and end-to-end authentication. |
+| A former leader rests for 2 turns | A model's review refuted it: 3 other candidates can take turns for ever. |
+| **The wait is shortest for the seat that no leader has reached for the longest time** | Chosen. Members need not agree on that seat. |
+
+Two faults showed with 4 candidates. Members that saw the omission replaced the leader every 20 s, as before, so no turn ended; they now leave a missing link to this rule.
+And of two members that campaigned at once, the first led for a second, which counted as its turn; a seat is now covered only after half a turn.
+In one run each of 3 intervals, the member with one link then had its leader at least every 70 s at an interval of 120 s, and every 320 s at 600 s.
+
+The changed elections made `TestFourMembersSwitchEpochsTogetherBesideThreeLossyOnes` fail: `member_omitted` lasted 20 s after an omission, also once that had been repeated. It now ends with the repetition.
+
+**Limits.** A member that has restarted has forgotten the omissions, and refreshes at the even pace in its first turn. `member_omitted` lapses while the member's neighbour leads.
+By reading, `key refresh` misses a member that is 3 or more links away from each of 4 others.
 
 **Tests.** `scenario/partiallinks_test.go`. Its tests of refresh and rejoin failed without the fix. `TestLeaderThatResignedDoesNotReturnForItsLinks` guards the backoff.

@@ -154,8 +154,8 @@ func (m *Member) getRemoteLiveSeats() (reported seat.Set) {
 type Connectivity struct {
 	_                        struct{} `cbor:",toarray"`
 	LiveCount, CompleteCount int
-	// LinkCount and StableLinkCount are from linkTable.countLinks, and not limited to 5.
-	LinkCount, StableLinkCount int
+	// Links and StableLinks are from linkTable.getLinks.
+	Links, StableLinks seat.Set
 }
 
 func (m *Member) getConnectivity(index seat.Index) Connectivity {
@@ -165,7 +165,7 @@ func (m *Member) getConnectivity(index seat.Index) Connectivity {
 	live := m.getLiveSeats()
 	complete := live.Filter(m.hasAllShards)
 	own := Connectivity{LiveCount: min(live.GetSize(), seat.Threshold+1), CompleteCount: min(complete.GetSize(), seat.Threshold+1)}
-	own.LinkCount, own.StableLinkCount = m.peers.links.countLinks(m.getUptime())
+	own.Links, own.StableLinks = m.peers.links.getLinks(m.getUptime())
 	return own
 }
 
@@ -174,5 +174,5 @@ func (m *Member) getConnectivity(index seat.Index) Connectivity {
 func (m *Member) isBetterConnected(candidate, leader seat.Index) bool {
 	offered, current := m.getConnectivity(candidate), m.getConnectivity(leader)
 	order := cmp.Or(cmp.Compare(offered.LiveCount, current.LiveCount), cmp.Compare(offered.CompleteCount, current.CompleteCount))
-	return offered.LiveCount >= seat.Threshold && (order > 0 || order == 0 && m.hasMoreLinks(candidate, leader))
+	return offered.LiveCount >= seat.Threshold && (order > 0 || order == 0 && m.hasBetterLinks(candidate, leader))
 }

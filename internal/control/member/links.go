@@ -6,7 +6,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-// This file moves the leadership to a member with more links. Only the leader can refresh a member or log its rejoin.
+// This file moves the leadership to a member with more links, or in turn to members with other links. Only the leader can refresh a member or log its rejoin.
 
 const (
 	// linkTimeout is the silence after which a link counts as lost. It outlasts the reconnection after a rotation.
@@ -17,6 +17,9 @@ const (
 	linkCampaignTimeout = 10 * time.Second
 	// linkBackoff follows that timeout and each leadership, so that a leader that resigned or was distrusted does not return at once.
 	linkBackoff = time.Minute
+	// A turn of a leader is this fraction of the refresh interval, in which it can repeat the refresh of every shard, or minTurn.
+	turnDivisor = 8
+	minTurn     = 10 * time.Second
 )
 
 // linkTable holds the two-way links to authorized peers, which may be rejoining. All times are uptimes.
@@ -25,8 +28,12 @@ type linkTable struct {
 	startedAt, expiresAt [seat.Count]time.Duration
 	// backoffEnds holds the time before which a seat's links do not make it a better leader.
 	backoffEnds [seat.Count]time.Duration
-	// campaignEnd is 0 unless this member has more links than the leader.
+	// campaignEnd is 0 unless this member has better links than the leader.
 	campaignEnd time.Duration
+	// leader has led since ledSince. coveredAt holds when a leader last had a link to each seat.
+	leader    seat.Index
+	ledSince  time.Duration
+	coveredAt [seat.Count]time.Duration
 }
 
 func (t *linkTable) recordLink(peer seat.Index, now time.Duration) {
@@ -36,18 +43,27 @@ func (t *linkTable) recordLink(peer seat.Index, now time.Duration) {
 	t.expiresAt[peer] = now + linkTimeout
 }
 
-// countLinks also counts the links that have minLinkAge and a recent heartbeat.
-func (t *linkTable) countLinks(now time.Duration) (count, stableCount int) {
-	linked := seat.Full.Filter(func(i seat.Index) bool { return now < t.expiresAt[i] })
-	stable := linked.Filter(func(i seat.Index) bool {
+// getLinks also returns the links that have minLinkAge and a recent heartbeat.
+func (t *linkTable) getLinks(now time.Duration) (linked, stable seat.Set) {
+	linked = seat.Full.Filter(func(i seat.Index) bool { return now < t.expiresAt[i] })
+	return linked, linked.Filter(func(i seat.Index) bool {
 		return now-t.startedAt[i] >= minLinkAge && t.expiresAt[i]-now > linkTimeout-reachableTimeout
 	})
-	return linked.GetSize(), stable.GetSize()
 }
 
-func (m *Member) hasMoreLinks(candidate, leader seat.Index) bool {
-	return m.getUptime() >= m.peers.links.backoffEnds[candidate] &&
-		min(m.getConnectivity(candidate).StableLinkCount, seat.Count-1) > m.getConnectivity(leader).LinkCount
+func (m *Member) getTurn() time.Duration {
+	return max(m.topology.Settings.GetRefreshInterval()/turnDivisor, minTurn)
+}
+
+// hasBetterLinks reports whether candidate has a link that leader lacks. Unless it has the leader's links too, it waits for
+// 1 to 1.6 turns. That wait is shortest for the seat that no leader has reached for the longest time, so that each seat gets a turn.
+func (m *Member) hasBetterLinks(candidate, leader seat.Index) bool {
+	links, now := &m.peers.links, m.getUptime()
+	offered, covered := m.getConnectivity(candidate).StableLinks.With(candidate)&seat.Full, m.getConnectivity(leader).Links.With(leader)&seat.Full
+	turn := m.getTurn().Seconds()
+	return now >= links.backoffEnds[candidate] && (offered&^covered).Filter(func(i seat.Index) bool {
+		return covered&^offered == 0 || leader == links.leader && (now-links.ledSince).Seconds() >= turn+turn*turn/(now-links.coveredAt[i]).Seconds()
+	}) != 0
 }
 
 func (m *Member) advanceLinkBackoffs() {
@@ -56,9 +72,17 @@ func (m *Member) advanceLinkBackoffs() {
 	if !hasLeader {
 		return
 	}
-	links.backoffEnds[leader] = now + linkBackoff
+	if links.backoffEnds[leader] = now + linkBackoff; leader != links.leader {
+		links.leader, links.ledSince = leader, now
+	}
+	for i := range m.getConnectivity(leader).Links.With(leader).All() {
+		// Two members may campaign at once, and the first then leads only for a moment.
+		if now-links.ledSince >= m.getTurn()/2 {
+			links.coveredAt[i] = now
+		}
+	}
 	switch {
-	case !m.hasMoreLinks(m.config.Seat, leader):
+	case !m.hasBetterLinks(m.config.Seat, leader):
 		links.campaignEnd = 0
 	case links.campaignEnd == 0:
 		links.campaignEnd = now + linkCampaignTimeout

@@ -67,6 +67,9 @@ func (m *Member) superviseLeader() {
 			m.sendMessage(leader, &Message{RefreshDemand: &refresh.Demand{Shard: shard, Epoch: m.state.Shards[shard].Epoch}})
 		}
 	}
+	if leader, ok := m.log.GetLeader(); ok {
+		conditions.Unlinked = m.getLiveSeats() &^ m.getConnectivity(leader).Links.With(leader)
+	}
 	if m.supervisor.ShouldReplaceLeader(conditions, m.getUptime()) {
 		m.config.Logger.Warn("replacing the leader: it omits a live member, an overdue shard or a cancellation")
 		m.log.DistrustLeader()

@@ -89,6 +89,15 @@ func (s *Supervisor) ObserveRefresh(state *groupstate.State, plan *groupstate.Pl
 	if s.omissions[plan.Subject.Shard] = next; next.seats == 0 {
 		delete(s.omissions, plan.Subject.Shard)
 	}
+	healed := previous.seats & plan.Participants
+	for _, other := range s.omissions {
+		if healed &^= other.seats; healed == 0 {
+			break
+		}
+	}
+	for i := range healed.All() {
+		s.omittedUntil[i] = 0
+	}
 	if oldestMS := state.GetShardOverview().OldestRefreshMS; oldestMS != s.oldestRefreshMS {
 		s.oldestRefreshMS, s.progressAt = oldestMS, now
 	}
@@ -162,6 +171,8 @@ type Conditions struct {
 	DueRotations seat.Set
 	// OwnDueRotation holds this member if its key has, with or without a quorum. It causes an alert, but no election.
 	OwnDueRotation seat.Set
+	// Unlinked holds the members to which the leader reports no link. Their omission causes an alert, but a member with that link takes over by itself.
+	Unlinked seat.Set
 	// ExpectsRefresh is true while a shard is overdue and a quorum is live.
 	ExpectsRefresh bool
 	// IsFollower is true if this member votes and does not lead.
@@ -191,7 +202,7 @@ func (s *Supervisor) ShouldReplaceLeader(conditions Conditions, now time.Duratio
 			s.omittedUntil[i] = max(s.omittedUntil[i], now+maxCheckInterval)
 		}
 	}
-	isFailing := s.getSeatsOmittedByLeader(now) != 0 || now-s.progressAt > progressTimeout
+	isFailing := s.getSeatsOmittedByLeader(now)&^conditions.Unlinked != 0 || now-s.progressAt > progressTimeout
 	isFailing = isFailing || s.cancellation != nil && now-s.cancellationAt > cancellationTimeout
 	return isFailing && conditions.IsFollower && deadline.AdvanceIfDue(&s.distrustAt, now, distrustInterval)
 }

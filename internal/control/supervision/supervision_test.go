@@ -26,6 +26,7 @@ func TestMemberCountsAsOmittedAfterRepeatedOmissions(t *testing.T) {
 		"3 in a row":             {refreshes: []refresh{{0, true}, {1, true}, {2, true}}, expected: seat.NewSet(target)},
 		"3 with an interruption": {refreshes: []refresh{{0, true}, {1, true}, {3, false}, {2, true}}},
 		"2 of one shard":         {refreshes: []refresh{{0, true}, {1, false}, {0, true}, {1, false}}, expected: seat.NewSet(target)},
+		"2 that are repeated":    {refreshes: []refresh{{0, true}, {0, true}, {0, false}}},
 		"the member lags":        {refreshes: []refresh{{0, true}, {0, true}, {0, true}}, isLagging: true},
 	} {
 		t.Run(name, func(t *testing.T) {

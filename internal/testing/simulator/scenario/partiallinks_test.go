@@ -11,8 +11,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func (c *cluster) cutLinksTo(node *simulator.Node, peers seat.Set) {
@@ -107,9 +107,20 @@ func TestScheduledRefreshHealsMembersThatNoLeaderReachesTogether(t *testing.T) {
 	c.AdvanceTime(time.Second)
 	getHealedSeats := c.trackHealedSeats()
 	c.AdvanceTime(2 * linkSettings.GetRefreshInterval())
-	testenv.ExpectFailure(t, "Refresh omits a member if no member reaches all", func(t require.TestingT) {
-		require.Equal(t, seat.Full, getHealedSeats())
-	})
+	require.Equal(t, seat.Full, getHealedSeats())
+}
+
+// Each of the other members lacks a link that another has, so they could take turns without the only neighbour of the last follower.
+func TestEachMemberGetsALeaderThatReachesIt(t *testing.T) {
+	c := startCluster(t, topology.Settings{RefreshIntervalMS: 120_000, MaxAbsenceMS: linkSettings.MaxAbsenceMS})
+	leader, followers := c.GetLeader(), c.listFollowers()
+	c.cutLinksTo(followers[5], seat.Full&^getSeats(followers[4]))
+	c.cutLinksTo(leader, getSeats(followers[0]))
+	c.cutLinksTo(followers[1], getSeats(followers[2]))
+	c.cutLinksTo(followers[3], getSeats(followers[4]))
+	getHealedSeats := c.trackHealedSeats()
+	c.RunUntil(2*time.Minute, func() bool { return getHealedSeats() == seat.Full })
+	require.Equal(t, seat.Full, getHealedSeats())
 }
 
 func TestRequestedRefreshAwaitsAStalledMemberWithOneLink(t *testing.T) {
