@@ -70,10 +70,33 @@ Cells are the p99.9 above the floor in ms, as Schnorr / ECDSA. The middle series
 In the first two series a failure began with its window, so the healthy window had the requests that were in flight, and a warm return had the near floor. The burst had 6 s of idle time in the first, and then 21.
 A sign-up's p99 while a region is away fell from about 1,000 ms above the floor to 400 to 450, once calls asked degraded members last. It is still 1.2 to 1.5 s in the first 5 s, and 1.4 s when region 0 returns.
 
-## What remains
+## What remained at 4b0bb5a8
 
 - **A member down.** The floor of 14 ms needs the same 4 members for two thirds of the requests, and without helpers they use 1.5 cores each in the burst, and all of both on the busy key. Their replies then wait 20 to 60 ms.
   The busy key's median rose from 34 to 109 ms above the floor between the last two series. More probes and more hedges both landed then, and were not separated. A hedge to the far region has no tickets, and costs VOLEs.
 - **Healthy ECDSA.** The slowest requests take twice 54 ms, as one without tickets does, and only in the first 10 s of the load.
 - **A cold return.** The returned member has few VOLEs, and a signer's abort sends the next attempt to the far region.
 - **Not run:** 2.5 million wallets, and so the refresh every 4.4 s; windows of 20 s; any repetition; the stutter of two regions; failures through TypeScript.
+
+## The second round of traces
+
+The same temporary build logged each attempt, and a Go execution trace showed two nodes. Each figure is one run with windows of 10 s on a shared machine, unless it says otherwise.
+
+| trace | cause | change | effect |
+| --- | --- | --- | --- |
+| 96 of 3,716 Schnorr and 120 of 3,784 ECDSA requests of a healthy group missed their limit, mostly as a first attempt with a distant signer. | A light client had one sample per member, from its handshake, when all were busy. A probe that was 2 ms late also excluded its member. | The pings give the round trips. A request probes only the members that are as near as its signers: 1 or 0 instead of 3. | With the next two rows: none of 6,038 from the third second on. |
+| With a member down, a delay of 7 ms started a hedge to the distant region, which cost VOLEs and never won. | The hedge delay ignored where the next member is. | An attempt misses only after the round trip of its substitutes. | Second attempts on the busy key fell from 6.8 to 4.0% of ECDSA, and from 1.8% to one in 2,990 of Schnorr. |
+| A distant client's third overlapping request took 2 round trips. | By Poisson, 1 in 400 at 1 request per second. | 3 spare tickets. Without the helpers a signer issues 256 per second, since 64 took 47 s for 1,000 clients. | Not measured alone. A credential that never signs can now cause 4 times the OT, within its rate limit. |
+| In two healthy windows, over 1% of all requests went to the distant region. | By reading: a member counted as degraded between the record of a new shard and the installation of its shares, and then for 2 s. | A new shard counts once it has a key. | Only a unit test. |
+| On the busy key, the nearest members used 1.4 of 2 cores, and 3 of 4 stalls above 20 ms fell into a garbage collection: one every 2 s, of 80 to 180 ms. | OT kept both processors busy meanwhile, so the runtime polled the network only every 10 ms. | VOLE exchanges run behind the sessions, on one processor fewer. Others cut the allocations and the CPU time of OT. | Not separated. |
+| Floors of 200 to 650 ms in the first region. | The delay line's thread for that region was saturated, and a generator's collection stalled its 333 clients. | One thread per host, and generators collect only at 3 GiB. | A high floor hides misses, so such runs are discarded. |
+
+**Wrong guesses.** Probing only after a miss saved the last probe, but a client then needed two hedges to leave a region. A background turn of one task, instead of 16, failed three tests that depend on the order of tasks, and was dropped without a measurement.
+
+**Not possible under the present rules.** A ticket must be younger than its shard's epoch. So after the refresh of a busy key's shard, each client's first ECDSA request needs a second round trip: 66 ms in the distant region, against a limit of 40.
+That is 333 requests once per refresh interval, and the window that has them misses. It follows from reading, and was not measured.
+
+### The two load scenarios
+
+40 seeds each. With 3 signers that alter psi, none missed; the highest p99 was 90 ms. The slow group's surge with 20 clients missed 2, with 105 and 116 ms against 100.
+**The same group without any fault also missed 2, with 116 and 117 ms**, and its median p99 was 50 ms against 57. A signer there takes 4 ms per request at 80% load, so the limit is within the spread of its queues, and the misses are no slow recovery.
