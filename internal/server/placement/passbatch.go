@@ -81,10 +81,13 @@ func (s *Service) sendPasses(passes []Pass) (proofs []*dilmunv1.PassProof, err e
 			return routing.Vote[struct{}]{Digest: root, Attestation: response.GetAttestation()}, err
 		},
 	})
+	if err != nil {
+		return nil, err
+	}
 	for i, pass := range passes {
 		proofs = append(proofs, s.buildPassProof(pass.Message, signatures, paths[i]))
 	}
-	return proofs, err
+	return proofs, nil
 }
 
 // PassNames answers a node of another group, whose message has 1 to groupstate.MaxEndorsedStepCount steps.
