@@ -12,4 +12,6 @@ Issue 37 asks "who signed with this key last March?". The lines lacked the signe
 | A node verifies each approval again before it records the name. | A document is valid with a quorum, so anyone can add a forged approval to it. |
 | The format version stays 2. | The fields are additions. |
 
-`scripts/benchmark/audit-query.sh` read 10 million generated lines of 7 nodes in 21.6 s and 102 MB, on 4 shared cores, with 48 s of CPU. Each series is decoded by one goroutine, so one node's files alone are slower.
+`scripts/benchmark/audit-query.sh` read 10 million generated lines of 7 nodes in 18.2 s and 101 MB, on 4 cores, with 46 s of CPU. Each series is decoded by one goroutine, so one node's files alone are slower.
+
+Each line of a change has the number of groups, so that a query without a key can report a group whose files are all missing. The groups that it has read would show only lower numbers.

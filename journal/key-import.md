@@ -54,3 +54,6 @@ On a shared machine the first had reached 800 to 1,370 per second. Its profile w
 A failed call is repeated in halves, so that a key whose route is down delays no other creation. What remains is key generation (15%), the proofs (6%), the log's and snapshots' files (20%) and the runtime.
 
 `OpenMasks` tries each set of 4 releases, so a corrupt member can spoil a reservation only by withholding its attestation.
+
+Under the race detector an import stalled for good. Its load had made 3 key generations fail, after which the leader rejected reservations at once, and so never asked for another shard.
+A rejected request now asks for one too (`TestRejectedRequestsRestartAFailedKeyGeneration`).

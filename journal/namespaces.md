@@ -19,4 +19,5 @@ The default namespace adds nothing to any digest, so the labels, request IDs and
 A request ID belongs to a credential and not to a namespace. Repeating it in another namespace is a conflict, so it gives no key a label there.
 The role `read` of a limited credential does not cover the status, which lists the keys whose delays a recovery has ended.
 
-`BenchmarkCheckNamespace` took 0.63 to 0.67 µs with 100 credentials and 16 namespaces. For 4 signers that is 0.25% of a Schnorr signature's 1.1 ms. No cluster run has compared the two.
+`BenchmarkCheckNamespace` took 0.37 to 0.51 µs for the last of 100 credentials and of 16 namespaces. For 4 signers that is 0.6 to 0.8% of a BIP-340 signature's 243 µs.
+`scripts/benchmark/authority.sh` gave 0.988 and 1.009 times the CPU time without a namespace, in two runs on a real group. An identical control gave 1.005 and 1.014, so it resolves only about 2%.

@@ -29,3 +29,5 @@ A signer keeps the hashes of up to 65,536 valid certificates, so a request costs
 | passkey | 111 to 141 |
 
 The first request of a session also verifies the owner's signature, once on each signer.
+
+`scripts/benchmark/authority.sh` alternates the three on a real group with 4 cores. In two runs, the nodes' CPU time per BIP-340 signature was 0.93 and 0.95 of a passkey's with a P-256 session key, and 0.82 and 0.92 with an Ed25519 one.

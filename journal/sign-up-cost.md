@@ -20,7 +20,7 @@ The log has one entry in flight, so the leader's serial time per request is a se
 | 4 groups, both names | 184, 274, 255; 144, 107, 115 | 693, 956, 918; 29.7, 24.4, 25.3 |
 
 The old build refused 11 to 15% of the requests in one group, and the new one none. The first pair of runs lost CPU time to the host.
-In that pair, the new build did not finish 400,000 wallets in 130 s with 1,024 in flight. **Both names still cost 2.5 times a label.**
+In that pair, the new build did not finish 400,000 wallets in 130 s with 1,024 in flight. Both names still cost 2.5 times a label.
 
 Across regions with round trips of up to 66 ms, 25 sign-ups per second with a label had a p99 of 309 and 324 ms, with the leader in the largest region.
 
@@ -54,8 +54,41 @@ Three things showed only under load:
 - An overloaded member refused the last step, after the costly ones, and the retries kept it overloaded. It now refuses the first.
 - A creation counted as delayed after 200 ms, which every one takes across regions. With 500 ms, a slow election still refused some. It is now 3 s.
 
-Not built: a batch of passes in one call to the home, which would remove most of the 4 calls and 20 verifications that remain. The SDK picks a member at random, so batches are small.
-Both names also need 1.75 entries per wallet, and the entries' fixed cost weighs more at the lower rate.
+## The control goroutine, and batches of passes
+
+The builds alternated on an idle machine of 32 cores without AVX-512, on ext4. A run had 20,000 to 35,000 wallets. The first pair lost CPU time to the host.
+
+| groups, names, in flight | 4b0bb5a8: per second; CPU | as fb3c9c01: per second; CPU |
+| --- | --- | --- |
+| 1, label, 256 | 1,577, 1,607, 1,668; 7.8, 7.8, 7.4 | 2,088, 2,205, 2,049; 6.4, 6.1, 6.3 |
+| 1, label, 768 | 2,138, 2,189, 2,198; 7.5, 7.3, 7.3 | 2,739, 2,706, 2,813; 6.1, 6.0, 5.9 |
+| 4, label, 256 | 1,523, 1,677, 1,758; 11.6, 11.1, 11.0 | 2,027, 2,000, 2,063; 9.0, 9.1, 9.0 |
+| 4, both, 256 | 769, 803, 836; 28.1, 27.7, 27.6 | 857, 979, 1,039; 19.7, 18.3, 17.8 |
+
+With 768 in flight, up to 13 requests of a run were refused and repeated before, and up to 3 after. **Both names cost 2.19, 2.01 and 1.97 times a label, so the limit of 2 is not reliably met.**
+The new build also has other work of that period, such as a faster verification of P-256.
+
+One group uses about half of the cores. Timers in `Flush` showed why: with 1,024 in flight the leader's control goroutine was busy for 96% of the time, at 400 µs per request.
+Of those, 97 applied the entry, 96 synced and sent it, 78 checked the queue and 37 tracked its own requests. With 256 in flight an entry took 50 ms, and a sign-up waited for more than two.
+
+| change | gain |
+| --- | --- |
+| A table of multiples for an Ed25519 key after 256 valid signatures (`edverify`). | 19 instead of 60 µs per verification, for 220 KB per key and 14 MB at most. |
+| A new shard's keys are decoded and summed in parallel. A submission builds no view of the group. | With the first row, 1,666 to 1,732 became 1,931 to 2,049 per second. |
+| Workers verify a request while it waits for the entry in flight, and an entry while it is certified. The admitting member leaves covered owners' signatures to the log. | The rest: about 6% with 256 in flight, but on another machine. |
+| An SDK sends concurrent sign-ups with both names to one member, which passes their request IDs in one call per home. One attestation covers a tree of passes. | The ratio fell from 2.4 to 2.5, to the figures above. It needs concurrency within one client. |
+| Failed: a batch of passes delays the next by at most 40 or 15 ms, instead of 100. | 18.4 and 19.5 ms against 18.5, in one run each. |
+
+In 4 groups, about half of the CPU time is per entry and not per request: each member syncs 3 times, with a mirrored bbolt commit and a write of the keystore's counter each time.
+Both names need two entries in sequence, so a fixed number in flight gives them half the rate, and twice that cost per wallet. Fewer syncs per entry would help all rows.
+
+Not built:
+
+- Attesting outside the control goroutine, which would save a sign-up two waits behind a sync. It must first be shown that no member then attests after it has stopped serving.
+- One attestation per entry, sent with the acknowledgements, so that a client asks one member instead of 4. By the profile that is a fifth of all CPU time.
+- A hand-written encoding for the 22 digests of a creation, which are 4%.
+
+A sign-up's p99 exceeds 1 s beside a recovery only if the leader is killed. It then waits for the election, whose timeout is 1 to 2 s.
 
 ## The names of log format 1
 

@@ -867,3 +867,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | bd7b8289 | `TestLateHandshakesOfABusyGroupAreNoOutage` is no longer expected to fail. | Stricter: the same scenario and assertion, which now holds. The known issue remains for a client that no member answers, and has no test. |
 | 7b49db2c | `TestNewMachinesTakeTheNamesOfALostGroup` is no expected failure. It gives `fleet declare-shards-lost`, and then requires 14 current nodes and a drain. | Stricter, with one more order. A second model checked it. |
 | 40335d58, 2bba9447, 75be0f32 | Tests follow `rosterchain` and the single typed reason. The new test of a returning lost shard has the default refresh interval. | The same assertions. The last is stricter. |
+| ec66cdc6 | The placement model test reports an unplanned refusal as that error, and its seeds run in parallel. `requireRejection` compares the code first. | As strict: both still fail on a refusal, which the race detector's report now recognizes. The model is checked beside a refusal too. |
+| ed562f04 | `TestRateLimitedBatchesDoNotStarveEachOther` runs 6 concurrent creations at a real limit, instead of a scripted one. | The script needed the SDK's lock, which is deleted, and took 41 s. |
+| e0df1a57, e863c5e7 | `TestClaimsShareTheNextBatchAndOutlastAFailedOne` follows the generic queue, whose batches may overlap. | The same sizes and outcomes. |
+| 0c8d46a3 | The test of an interrupted import puts the command's error output into the asserted error. | No assertion changed. |
