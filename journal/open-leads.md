@@ -43,12 +43,10 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 
 ## From the serialized orders, the imports and the backlog rule
 
-- The script of a lossy minority refused none of 5,400 requests on idle cores, and 13 and 21 of 2,700 on busy ones. In one of those the 4 clean members were in two epochs. There was no control.
+- The script of a lossy minority refused none of 5,400 requests on idle cores, and 13 and 21 of 2,700 on busy ones. In one of those the 4 clean members were in two epochs. There was no control. A later run on 2 cores refused none of 2,700.
 - A group of 2.5 million wallets had 51 steps of the control plane above 100 ms on a busy machine, and one of 250,000 had 20.
 - Bulk creation collapsed with 63 nodes on 4 cores, and with 280 on 18, once the spare keys had run out. Batches passed from group to group, their calls and handshakes took the CPU time, and key generation timed out.
 - 128 concurrent `RefreshKey` calls can time out.
-- Two load scenarios miss on other seeds: a slow group's surge with 20 clients in 1 of 16, and 3 signers that alter psi in 1 of 30.
-- Since 3d4f44d2 a coordinator probes more often. That may be why the busy key's p99.9 rose from 216 to 447 ms, and part of the CPU time that a signature has gained without AVX-512.
 - A profile of BIP-340 without AVX-512, beside 9fe3d9d at the same time, had 5% more samples and no single cause: the audit log, `authorizeKey` and the control plane each took under 1% more.
 - The lanes' generator can emit a product and a sum in place of each fused multiply-add, which removed the register spills in a trial. Each product then adds one rounding to its column's error bound. Nobody has timed it.
 

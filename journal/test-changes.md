@@ -871,3 +871,6 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | ed562f04 | `TestRateLimitedBatchesDoNotStarveEachOther` runs 6 concurrent creations at a real limit, instead of a scripted one. | The script needed the SDK's lock, which is deleted, and took 41 s. |
 | e0df1a57, e863c5e7 | `TestClaimsShareTheNextBatchAndOutlastAFailedOne` follows the generic queue, whose batches may overlap. | The same sizes and outcomes. |
 | 0c8d46a3 | The test of an interrupted import puts the command's error output into the asserted error. | No assertion changed. |
+| e6ebab25 | The missing shard of `TestClientPrefersTheMembersThatHaveTheirShares` has a key. | As strict. A newest shard without keys no longer counts as missing, which has its own test. |
+| 573d33e5 | `TestSpareTicketsLeaveTheStockToSessions` allows 256 spare tickets per second instead of 64. | The product's limit changed in the same commit. A session beside the hoarder must still have the usual latency. |
+| 739437c8 | `TestScheduledRefreshHealsMembersThatNoLeaderReachesTogether` is a plain assertion. | Stricter: the bug is fixed in the same commit. |
