@@ -9,11 +9,15 @@
 #   rebuild   a data directory is emptied; again with kills during the rejoin and the repair
 #   catch-up  2 nodes miss EPOCH_COUNT epochs; one returns with a kill, and the other has only that one as its peer
 #   check     a full listing and a lookup of every label
+#   lost-logs both log files are deleted on all nodes; after the recovery, every SIGN_STEP-th wallet signs once
+#   limit     bulk keys fill the group to its limit, and a second group takes the sign-ups; this needs 8 GB more memory
 #
-# Variables, with their defaults below. CLUSTER is a directory that keeps the cluster and its wallets for later runs.
+# Variables, with their defaults below. CLUSTER is a directory that keeps the cluster and its wallets for later runs, which add
+# wallets up to WALLET_COUNT. BASELINE is a file that the first load writes, and that limits the p99.9 of later ones:
+#   for count in 75000 250000; do CLUSTER=c BASELINE=b WALLET_COUNT=$count wallets.sh load restart rebuild; done; CLUSTER=c BASELINE=b wallets.sh
 source "$(dirname "$0")/common.sh"
-(($# > 0)) || set -- load restart absence rebuild catch-up check
-: "${WALLET_COUNT:=2500000}" "${RATE:=500}" "${SIGN_UP_RATE:=$((RATE / 20))}" "${LOAD_S:=60}" "${ABSENCE_S:=120}" "${EPOCH_COUNT:=42}"
+(($# > 0)) || set -- load restart absence rebuild catch-up check lost-logs limit
+: "${WALLET_COUNT:=2500000}" "${RATE:=500}" "${SIGN_UP_RATE:=$((RATE / 20))}" "${LOAD_S:=60}" "${ABSENCE_S:=120}" "${EPOCH_COUNT:=42}" "${SIGN_STEP:=1}" "${SIGN_RATE:=4000}"
 cluster=${CLUSTER:-$cluster}
 keys=$cluster/keys.jsonl DILMUN_PROFILE=$cluster/profile.json
 readonly wallet_flags=(--owner passkey --labels --mix "ed25519=1,bip340=1,ecdsa-secp256k1=2")
@@ -36,12 +40,12 @@ get_disk_mib() { { du -smc "$cluster/nodes/$1/data" "$cluster/keystores/$1" 2>/d
 
 get_written_mib() { awk '/^write_bytes/ { printf "%.0f", $2 / 1048576 }' "/proc/$(get_pid "$1")/io"; }
 
-# sum_metric adds the samples of all nodes whose line matches a pattern.
-sum_metric() {
-  for node in {0..6}; do curl -fsS "$(get_admin_url "$node")/metrics"; done | awk "/^$1/"' { sum += $2 } END { printf "%.0f", sum }'
-}
+list_metrics() { for node in {0..6}; do curl -fsS "$(get_admin_url "$node")/metrics"; done; }
 
-count_stalls() { echo $(($(sum_metric dilmun_control_step_seconds_count) - $(sum_metric 'dilmun_control_step_seconds_bucket.*le="0.1"'))); }
+# Both counters must be from one scrape, or the steps between two would count.
+count_stalls() {
+  list_metrics | awk '/^dilmun_control_step_seconds_count/ { sum += $2 } /^dilmun_control_step_seconds_bucket.*le="0.1"/ { sum -= $2 } END { printf "%.0f", sum }'
+}
 
 # A process takes its peak with it, so this precedes each kill.
 record_resident_size() {
@@ -70,6 +74,8 @@ wait_until() {
 }
 
 is_ready() { curl -fs "$(get_admin_url "$1")/readyz"; }
+
+has_leader() { list_metrics | grep '^dilmun_is_leader.* 1$'; }
 
 has_metric_above() { (($(get_metric "$1" "$2") > $3)); }
 
@@ -100,8 +106,9 @@ stop_load() {
   report_load
 }
 
+# report_load sets schnorr_ms and ecdsa_ms.
 report_load() {
-  local refused_count invalid_count schnorr_ms ecdsa_ms sign_up_ms
+  local refused_count invalid_count sign_up_ms
   read -r refused_count invalid_count schnorr_ms ecdsa_ms sign_up_ms < <(jq -rs '[(map(.refused_count) | add), (map(.invalid_count) | add),
     (map(.schemes.ed25519.p999_ms, .schemes.bip340.p999_ms) | max), (map(.schemes["ecdsa-secp256k1"].p999_ms) | max), (map(.classes.create_key.p99_ms) | max)] | @tsv' "$load_results")
   report_figure "  refused requests and invalid signatures" $((refused_count + invalid_count)) 0
@@ -110,12 +117,18 @@ report_load() {
 }
 
 measure_load() {
-  local term stall_count
+  local term stall_count base_schnorr_ms base_ecdsa_ms
+  wait_until has_leader
   term=$(get_metric 0 dilmun_raft_term) stall_count=$(count_stalls)
   send_load "$keys" "$LOAD_S" --warmup 5s >"$load_results"
   report_figure "load: new terms" $(($(get_metric 0 dilmun_raft_term) - term)) 0
   report_figure "  steps of a control plane above 100 ms" $(($(count_stalls) - stall_count)) 0
   report_load
+  [[ -n ${BASELINE:-} ]] || return 0
+  [[ -f $BASELINE ]] || echo "$schnorr_ms $ecdsa_ms" >"$BASELINE"
+  read -r base_schnorr_ms base_ecdsa_ms <"$BASELINE"
+  report_figure "  p99.9 of Schnorr, relative to the baseline" "$(awk "BEGIN { printf \"%.2f\", $schnorr_ms / $base_schnorr_ms }")" 1.5
+  report_figure "  p99.9 of ECDSA, relative to the baseline" "$(awk "BEGIN { printf \"%.2f\", $ecdsa_ms / $base_ecdsa_ms }")" 1.5
 }
 
 measure_restart() {
@@ -194,6 +207,58 @@ measure_check() {
   "$DILMUN" bench --json --key-file "$keys" --rate 0 --duration 1ms --check-keys | jq -c .key_check
 }
 
+# write_trace takes a key file, and prints a trace that signs once with each key. The first 4 characters after key_ encode its scheme.
+write_trace() {
+  awk -v rate="$SIGN_RATE" 'BEGIN { names["aeaq"] = "ed25519"; names["aeba"] = "bip340"; names["aebq"] = "ecdsa-secp256k1" }
+    { scheme = names[substr($0, index($0, "\"key_ae") + 5, 4)] }
+    NR == FNR { totals[scheme]++; next }
+    FNR == 1 { printf "{\"op\":\"header\",\"node_count\":7,\"key_counts\":{"; for (s in totals) printf "%s\"%s\":%d", (n++ ? "," : ""), s, totals[s]; print "}}" }
+    { printf "{\"at_us\":%.0f,\"op\":\"sign\",\"scheme\":\"%s\",\"key_index\":%d}\n", FNR * 1e6 / rate, scheme, counts[scheme]++ }' "$1" "$1"
+}
+
+has_snapshot_remedy() { (($({ "$DILMUN" status --json || true; } | grep -o -e --from-snapshots | wc -l) >= 7)); }
+
+measure_lost-logs() {
+  local start_ms signed_keys=$work_directory/signed.jsonl
+  kill_nodes {0..6}
+  rm "$cluster"/nodes/[0-6]/data/{log.db,shards/log-copy.db}
+  start_ms=$(get_time_ms)
+  for node in {0..6}; do start_node "$node"; done
+  wait_until has_snapshot_remedy
+  "$DILMUN" fleet recover --from-snapshots >/dev/null
+  "$DILMUN" fleet resume-signing --group 0 >/dev/null
+  for node in {0..6}; do wait_until is_ready "$node"; done
+  report_figure "recovery from the loss of all logs, s" "$(get_seconds_since "$start_ms")"
+  awk -v step="$SIGN_STEP" 'NR % step == 0' "$keys" >"$signed_keys"
+  write_trace "$signed_keys" >"$work_directory/trace.jsonl"
+  "$DILMUN" bench --json --key-file "$signed_keys" --trace "$work_directory/trace.jsonl" >"$load_results"
+  report_figure "  of $(wc -l <"$signed_keys") wallets, those without a valid signature" \
+    $(($(wc -l <"$signed_keys") - $(jq '([.schemes[].count] | add) - .refused_count - .invalid_count' "$load_results"))) 0
+}
+
+# Bulk keys take the spare ones too, in ever smaller batches.
+fill_group() {
+  for scheme in ed25519 bip340; do
+    for count in 10000 100 1; do
+      while "$DILMUN" key create --group 0 --scheme "$scheme" --count "$count" &>/dev/null; do :; done
+    done
+  done
+}
+
+measure_limit() {
+  local key_count
+  record_resident_size
+  fill_group
+  key_count=$(get_metric 0 dilmun_keys)
+  report_figure "at the limit: keys; shards; is full" "$key_count; $(get_metric 0 dilmun_shards); $(get_metric 0 dilmun_full)"
+  start_cluster --nodes 14
+  send_load "$sample_keys" "$LOAD_S" --warmup 5s >"$load_results"
+  report_load
+  report_figure "  sign-ups in the full group" $(($(get_metric 0 dilmun_keys) - key_count)) 0
+  report_figure "  highest resident size, MiB" $(($(get_max_resident_mb) * 1000 / 1024))
+  stop_nodes {0..13}
+}
+
 start_nodes() {
   for node in "$@"; do start_node "$node" & done
   wait
@@ -210,6 +275,6 @@ start_nodes {0..6}
 awk -v step=$((WALLET_COUNT / 100000 + 1)) 'NR % step == 0' "$keys" >"$sample_keys"
 report_figure "wallets; disk of one node, MiB" "$(get_metric 0 dilmun_keys); $(get_disk_mib 0)"
 for phase in "$@"; do "measure_$phase"; done
-record_resident_size
+[[ $phase == limit ]] || record_resident_size
 report_figure "highest resident size, MiB" "$max_resident_mib" 1536
 ((miss_count == 0))
