@@ -53,6 +53,8 @@ type scrubber struct {
 // scrubStep reads files in the background, because each read waits for the device. Only the control plane rewrites them.
 type scrubStep struct {
 	numbers []uint32
+	// isLast is true if the pass has no further shard.
+	isLast bool
 	// isIntact is valid once isDone is true.
 	isIntact bool
 	isDone   atomic.Bool
@@ -85,9 +87,11 @@ func (m *Member) isLeaderSeat(index seat.Index) bool {
 	return isKnown && leader == index
 }
 
-// restartScrub ignores a running step, which may have read its files before the request.
+// restartScrub lets a running step finish. It may have read its files before the request, so the pass ends only with a later one.
 func (m *Member) restartScrub() {
-	m.scrubber.nextShard, m.scrubber.step = 0, nil
+	if m.scrubber.nextShard = 0; m.scrubber.step != nil {
+		m.scrubber.step.isLast = false
+	}
 	m.snapshots.keeper.RequestScrub()
 }
 
@@ -119,7 +123,7 @@ func (m *Member) startScrubStep() {
 	for ; s.nextShard < shardCount && len(step.numbers) < stepSize; s.nextShard++ {
 		step.numbers = append(step.numbers, uint32(s.nextShard))
 	}
-	s.step = step
+	s.step, step.isLast = step, s.nextShard >= shardCount
 	m.store.RecordError(cmp.Or(m.store.CheckLinked(), keys.CheckLinked()))
 	current := slices.DeleteFunc(slices.Clone(step.numbers), func(number uint32) bool { return !m.vault.IsCurrent(number) })
 	m.config.StartCheck(func() {
@@ -141,7 +145,7 @@ func (m *Member) finishScrubStep() {
 			m.vault.ScrubShard(number)
 		}
 	}
-	if s.isRequested() && s.nextShard >= len(m.state.Shards) && !m.snapshots.keeper.IsScrubRequested() {
+	if s.isRequested() && step.isLast && s.nextShard >= len(m.state.Shards) && !m.snapshots.keeper.IsScrubRequested() {
 		m.completeRequestedScrub()
 	}
 }

@@ -91,7 +91,7 @@ type writer struct {
 
 	// saved is the content of the pointer file, or nil until this writer has written it.
 	saved *signedSnapshot
-	// trees are those of the last job, and pointedChunks has the chunks of the other pointer files, by name.
+	// trees are those of the last job, in which none occurs twice, and pointedChunks has the chunks of the other pointer files, by name.
 	trees         []*chunkstore.Tree
 	pointedChunks map[string][]chunkstore.Ref
 	// useCounts counts the occurrences of each chunk in both. A chunk without any is garbage.
