@@ -10,6 +10,7 @@ package vault
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
@@ -29,8 +31,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 )
 
-// maxEpochsPerStep bounds the work of one ApplyNextShard.
-const maxEpochsPerStep = 128
+// These bound the work of one ApplyNextShard. A node has 2 cores.
+const maxEpochsPerStep, maxShardsPerStep = 128, 2
 
 // Config holds the parameters of Open.
 type Config struct {
@@ -287,43 +289,62 @@ func (v *Vault) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, erro
 	return upke.PrivateKey(secrets.OfferedKey).GetPublicKey(), nil
 }
 
-// ApplyNextShard applies the records of the pending shard that has the fewest, so
-// that a running refresh does not wait for a catch-up.
+// ApplyNextShard applies the records of the pending shard that has the fewest, so that a running refresh
+// does not wait for a catch-up. If that has several, a further shard uses the core that cannot sign meanwhile.
 func (v *Vault) ApplyNextShard() {
 	numbers := slices.DeleteFunc(slices.Clone(v.pending), v.isHeld)
 	if len(numbers) == 0 {
 		return
 	}
-	number := slices.MinFunc(numbers, func(a, b uint32) int { return int(v.getLag(a)) - int(v.getLag(b)) })
-	erase.Call(func() { v.advanceShard(number) })
+	slices.SortStableFunc(numbers, func(a, b uint32) int { return cmp.Compare(v.getLag(a), v.getLag(b)) })
+	count := 1
+	if v.getLag(numbers[0]) > 1 {
+		count = min(len(numbers), maxShardsPerStep)
+	}
+	erase.Call(func() { v.advanceShards(numbers[:count]) })
 }
 
-func (v *Vault) advanceShard(number uint32) {
-	secrets, err := v.ReadShard(number)
-	if err != nil {
-		return
-	}
-	defer secrets.Erase()
-	firstEpoch := secrets.Epoch
-	// ReadShard has compared an unregistered file with the checksums.
-	if shard := v.State.Shards[number]; firstEpoch == shard.Epoch && (shard.Checksums != nil || v.isRegistered(shard, secrets)) {
-		v.publishShard(number, secrets)
-		return
-	}
-	if err := v.applyRecords(v.State.Shards[number], secrets); err != nil {
-		v.markMissing(number, err)
-		return
-	}
-	v.ReplaceShard(number, secrets)
-	v.AppliedEpochs += secrets.Epoch - firstEpoch
+// shardUpdate holds a shard's secrets and the records that follow them.
+type shardUpdate struct {
+	number  uint32
+	secrets *shardstore.Shard
+	records []*groupstate.Record
+	err     error
 }
 
-// applyRecords applies records to secrets in memory, and verifies the result.
-func (v *Vault) applyRecords(shard *groupstate.Shard, secrets *shardstore.Shard) error {
-	records, err := v.ListRecords(shard, secrets.Epoch, maxEpochsPerStep)
-	if err != nil {
-		return err
+func (v *Vault) advanceShards(numbers []uint32) {
+	var updates []shardUpdate
+	for _, number := range numbers {
+		secrets, err := v.ReadShard(number)
+		if err != nil {
+			continue
+		}
+		defer secrets.Erase()
+		// ReadShard has compared an unregistered file with the checksums.
+		if shard := v.State.Shards[number]; secrets.Epoch == shard.Epoch && (shard.Checksums != nil || v.isRegistered(shard, secrets)) {
+			v.publishShard(number, secrets)
+		} else if records, err := v.ListRecords(shard, secrets.Epoch, maxEpochsPerStep); err != nil {
+			v.markMissing(number, err)
+		} else {
+			updates = append(updates, shardUpdate{number: number, secrets: secrets, records: records})
+		}
 	}
+	processors.RunInParallel(len(updates), func(i int) {
+		u := &updates[i]
+		erase.Call(func() { u.err = v.applyRecords(v.State.Shards[u.number], u.records, u.secrets) })
+	})
+	for _, u := range updates {
+		if u.err != nil {
+			v.markMissing(u.number, u.err)
+			continue
+		}
+		v.ReplaceShard(u.number, u.secrets)
+		v.AppliedEpochs += uint64(len(u.records))
+	}
+}
+
+// applyRecords applies records to secrets in memory, and verifies the result. It changes nothing else.
+func (v *Vault) applyRecords(shard *groupstate.Shard, records []*groupstate.Record, secrets *shardstore.Shard) error {
 	for _, record := range records {
 		key := secrets.UpdateKey
 		if record.Plan.Participants.Has(v.Seat) {
