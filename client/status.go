@@ -104,6 +104,8 @@ type NodeStatus struct {
 	OldestShareAge                                       time.Duration
 	RetainedBytes                                        int64
 	Counters                                             Counters
+	// IsFull says that the group generates no further keys.
+	IsFull bool
 	// RecentSignResults covers RecentPeriod, which is about a minute, or the life of the process.
 	// RecentPeers lists the other members that the node has heard in that time.
 	RecentSignResults SignResults
@@ -270,6 +272,7 @@ func (c *Client) fetchNodeStatus(ctx context.Context, number int, request *auth.
 	status.Leader, status.Term, status.CertifiedIndex = int(response.GetLeader()), response.GetTerm(), response.GetCertifiedIndex()
 	status.TopologyVersion, status.RosterVersion = response.GetTopologyVersion(), response.GetRosterVersion()
 	status.ShardCount, status.KeyCount = int(response.GetShardCount()), int(response.GetKeyCount())
+	status.IsFull = response.GetIsFull()
 	status.SpareEd25519Keys, status.SpareSecp256k1Keys = int(response.GetSpareEd25519Keys()), int(response.GetSpareSecp256K1Keys())
 	status.OldestShareAge, status.RetainedBytes = time.Duration(response.GetOldestShareAgeMs())*time.Millisecond, response.GetRetainedBytes()
 	status.Release, status.WireVersion, status.ECDSASource = response.GetRelease(), response.GetWireVersion(), response.GetEcdsaSource()

@@ -482,7 +482,9 @@ type GetStatusResponse struct {
 	RecentPeriodMs int64    `protobuf:"varint,32,opt,name=recent_period_ms,json=recentPeriodMs,proto3" json:"recent_period_ms,omitempty"`
 	RecentPeers    []uint32 `protobuf:"varint,33,rep,packed,name=recent_peers,json=recentPeers,proto3" json:"recent_peers,omitempty"`
 	// Why the node waits for a recovery order, in CBOR that only `dilmun fleet recover` reads.
-	Recovery      []byte `protobuf:"bytes,34,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery []byte `protobuf:"bytes,34,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// Whether the group has reached its limit of shards or memory, and generates no further keys.
+	IsFull        bool `protobuf:"varint,35,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +692,13 @@ func (x *GetStatusResponse) GetRecovery() []byte {
 		return x.Recovery
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
 }
 
 type GetTopologyRequest struct {
@@ -1399,7 +1408,7 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\fsign_time_us\x18\x06 \x01(\x04R\n" +
 	"signTimeUs\x12\x1e\n" +
 	"\vcpu_time_us\x18\a \x01(\x04R\tcpuTimeUs\x129\n" +
-	"\fsign_results\x18\b \x01(\v2\x16.dilmun.v1.SignResultsR\vsignResults\"\xb5\a\n" +
+	"\fsign_results\x18\b \x01(\v2\x16.dilmun.v1.SignResultsR\vsignResults\"\xce\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12+\n" +
 	"\x05seats\x18\x02 \x03(\v2\x15.dilmun.v1.SeatStatusR\x05seats\x12\x1f\n" +
@@ -1429,7 +1438,8 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"isDraining\x12(\n" +
 	"\x10recent_period_ms\x18  \x01(\x03R\x0erecentPeriodMs\x12!\n" +
 	"\frecent_peers\x18! \x03(\rR\vrecentPeers\x12\x1a\n" +
-	"\brecovery\x18\" \x01(\fR\brecovery\"9\n" +
+	"\brecovery\x18\" \x01(\fR\brecovery\x12\x17\n" +
+	"\ais_full\x18# \x01(\bR\x06isFull\"9\n" +
 	"\x12GetTopologyRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"K\n" +
 	"\x13GetTopologyResponse\x12\x18\n" +

@@ -54,7 +54,7 @@ func (r *Report) CheckCurrent(minCount int) error {
 	return nil
 }
 
-// CheckReady returns an error unless every group can sign and create keys.
+// CheckReady returns an error unless every group can sign, and can create keys or is full.
 func (r *Report) CheckReady() error {
 	if err := r.CheckCurrent(seat.Threshold); err != nil {
 		return err
@@ -67,10 +67,10 @@ func (r *Report) CheckReady() error {
 	return r.CheckSpareKeys(1)
 }
 
-// CheckSpareKeys returns an error unless every group has minCount spare keys on each curve.
+// CheckSpareKeys returns an error unless every group that is not full has minCount spare keys on each curve.
 func (r *Report) CheckSpareKeys(minCount int) error {
 	for _, group := range r.Groups {
-		if min(group.SpareEd25519Keys, group.SpareSecp256k1Keys) < minCount {
+		if min(group.SpareEd25519Keys, group.SpareSecp256k1Keys) < minCount && !group.IsFull {
 			return fmt.Errorf("group %d lacks spare keys; generating them needs all %d members, and %d are current", group.Group, seat.Count, group.CurrentCount)
 		}
 	}

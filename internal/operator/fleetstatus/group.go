@@ -38,6 +38,8 @@ type Group struct {
 	KeyCount           int `json:"key_count"`
 	SpareEd25519Keys   int `json:"spare_ed25519_keys"`
 	SpareSecp256k1Keys int `json:"spare_secp256k1_keys"`
+	// IsFull is true if 4 members say that the group generates no further keys.
+	IsFull bool `json:"is_full,omitempty"`
 	// OldestShareAgeSeconds is the time since the refresh of the shard that was refreshed longest ago.
 	OldestShareAgeSeconds float64 `json:"oldest_share_age_s"`
 
@@ -130,6 +132,7 @@ func summarizeGroup(members []client.NodeStatus) Group {
 	group := Group{Group: members[0].Group, ReachableCount: len(answers), Leader: findLeader(answers), HasAllResults: hasAllResults(members, answers)}
 	var shardCounts, lostShardCounts, keyCounts, spareEd25519Counts, spareSecp256k1Counts []int
 	var shareAges []time.Duration
+	var fullCount int
 	for _, member := range answers {
 		group.HasMixedVersions = group.HasMixedVersions || member.WireVersion != answers[0].WireVersion
 		group.NeedsOT = group.NeedsOT || member.ECDSASource == apiwire.SourceReserveOrOT
@@ -140,6 +143,9 @@ func summarizeGroup(members []client.NodeStatus) Group {
 		if results.Overloaded+results.NoQuorum > maxMemberRefusalCount && computeRefusedPercent(results) > maxRefusedPercent {
 			group.hasRefusingMember = true
 		}
+		if member.IsFull {
+			fullCount++
+		}
 		if member.ShardCount > 0 {
 			shardCounts, keyCounts, shareAges = append(shardCounts, member.ShardCount), append(keyCounts, member.KeyCount), append(shareAges, member.OldestShareAge)
 			lostShardCounts = append(lostShardCounts, member.Recovery.LostShardCount)
@@ -148,6 +154,6 @@ func summarizeGroup(members []client.NodeStatus) Group {
 	}
 	group.ShardCount, group.LostShardCount, group.KeyCount = seat.SelectQuorumHighest(shardCounts), seat.SelectQuorumHighest(lostShardCounts), seat.SelectQuorumHighest(keyCounts)
 	group.SpareEd25519Keys, group.SpareSecp256k1Keys = seat.SelectQuorumHighest(spareEd25519Counts), seat.SelectQuorumHighest(spareSecp256k1Counts)
-	group.OldestShareAgeSeconds = seat.SelectQuorumLowest(shareAges).Seconds()
+	group.OldestShareAgeSeconds, group.IsFull = seat.SelectQuorumLowest(shareAges).Seconds(), fullCount >= seat.Threshold
 	return group
 }

@@ -66,6 +66,13 @@ func TestCheckReadyNeedsQuorumLeaderAndSpareKeys(t *testing.T) {
 		fleet.Nodes[node].SpareSecp256k1Keys = 0
 	}
 	require.ErrorContains(t, NewReport(fleet).CheckReady(), "group 1 lacks spare keys")
+
+	// A full group never generates a key again.
+	for node := 7; node < 11; node++ {
+		require.Error(t, NewReport(fleet).CheckReady())
+		fleet.Nodes[node].IsFull = true
+	}
+	require.NoError(t, NewReport(fleet).CheckReady())
 }
 
 func TestRemedyFollowsThePeersView(t *testing.T) {

@@ -49,7 +49,7 @@ func (s *Server) serveStatus(context.Context, *auth.Request) (*dilmunv1.GetStatu
 		Leader: -1, Term: status.Term, CertifiedIndex: status.CertifiedIndex,
 		TopologyVersion: s.config.Backend.GetTopology().Version, RosterVersion: status.Roster.Version,
 		ShardCount: uint32(status.ShardCount), KeyCount: uint32(status.KeyCount),
-		SpareEd25519Keys: uint32(status.SpareEd25519Keys), SpareSecp256K1Keys: uint32(status.SpareSecp256k1Keys),
+		SpareEd25519Keys: uint32(status.SpareEd25519Keys), SpareSecp256K1Keys: uint32(status.SpareSecp256k1Keys), IsFull: status.IsFull,
 		OldestShareAgeMs: status.OldestShareAge.Milliseconds(), RetainedBytes: status.RetainedBytes,
 		IsDraining: s.drainLeases.isHeld(time.Now()),
 		Counters: &dilmunv1.Counters{
