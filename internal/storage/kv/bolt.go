@@ -254,6 +254,38 @@ func (s *boltStore) Scan(start, end []byte, visit func(key, value []byte) bool) 
 	return err
 }
 
+// listDifference returns the writes that make s equal to source. It reads both in order of keys, and copies only the values that differ.
+func (s *boltStore) listDifference(source *boltStore) (writes []Write, err error) {
+	err = s.runTransaction(false, func(bucket *bbolt.Bucket) error {
+		return source.runTransaction(false, func(sourceBucket *bbolt.Bucket) error {
+			cursor, sourceCursor := bucket.Cursor(), sourceBucket.Cursor()
+			key, stored := cursor.First()
+			for sourceKey, sourceStored := sourceCursor.First(); ; sourceKey, sourceStored = sourceCursor.Next() {
+				for ; isBeforeEnd(key, sourceKey); key, stored = cursor.Next() {
+					writes = append(writes, Write{Key: bytes.Clone(key)})
+				}
+				if sourceKey == nil {
+					return nil
+				}
+				hasKey := bytes.Equal(key, sourceKey)
+				if !hasKey || !bytes.Equal(stored, sourceStored) {
+					value, err := decodeValue(sourceKey, sourceStored)
+					if err != nil {
+						return err
+					}
+					writes = append(writes, Write{Key: bytes.Clone(sourceKey), Value: bytes.Clone(value)})
+				}
+				if hasKey {
+					key, stored = cursor.Next()
+				}
+				s.recordRead(bucket, len(sourceStored))
+				source.recordRead(sourceBucket, len(sourceStored))
+			}
+		})
+	})
+	return writes, err
+}
+
 func isBeforeEnd(key, end []byte) bool {
 	return key != nil && (end == nil || bytes.Compare(key, end) < 0)
 }

@@ -164,26 +164,8 @@ func (m *Mirror) synchronizeFiles(logger *slog.Logger) error {
 
 // commitDifference follows a crash or a full disk within Commit. It needs no space for a third file, and f stays intact if it fails.
 func (f *mirrorFile) commitDifference(source *mirrorFile) error {
-	var writes []Write
-	var readErr error
-	err := source.store.Scan(nil, nil, func(key, value []byte) bool {
-		var stored []byte
-		if stored, readErr = f.store.Get(key); stored == nil || !bytes.Equal(stored, value) {
-			writes = append(writes, Write{Key: key, Value: value})
-		}
-		return readErr == nil
-	})
-	if err = errors.Join(err, readErr); err != nil {
-		return err
-	}
-	err = f.store.Scan(nil, nil, func(key, _ []byte) bool {
-		var value []byte
-		if value, readErr = source.store.Get(key); value == nil {
-			writes = append(writes, Write{Key: key})
-		}
-		return readErr == nil
-	})
-	if err = errors.Join(err, readErr); err != nil {
+	writes, err := f.store.(*boltStore).listDifference(source.store.(*boltStore))
+	if err != nil {
 		return err
 	}
 	return f.store.Commit(writes)

@@ -139,6 +139,32 @@ func TestMirrorUpdatesAFileThatIsOneCommitBehindWithoutACopy(t *testing.T) {
 	}
 }
 
+// The first and the last key are each absent, equal, changed, added or deleted, so the keys of either file can end first.
+func TestMirrorCommitsEveryDifferenceBetweenItsFiles(t *testing.T) {
+	values := [][2][]byte{{nil, nil}, {{1}, {1}}, {{1}, {}}, {nil, {2}}, {{1}, nil}}
+	paths := newMirrorPaths(t)
+	mirror := paths.openMirror(t)
+	for combination := range len(values) * len(values) {
+		var before, after []kv.Write
+		for i, pair := range [][2][]byte{values[combination%len(values)], values[1], values[combination/len(values)]} {
+			before, after = append(before, kv.Write{Key: []byte{'k', byte(i)}, Value: pair[0]}), append(after, kv.Write{Key: []byte{'k', byte(i)}, Value: pair[1]})
+		}
+		require.NoError(t, mirror.Commit(before))
+		previous, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		require.NoError(t, mirror.Commit(after))
+		require.NoError(t, mirror.Close())
+		require.NoError(t, os.WriteFile(paths[0], previous, 0o600))
+		mirror = paths.openMirror(t)
+		for _, write := range after {
+			value, err := mirror.Get(write.Key)
+			require.NoError(t, err)
+			require.Equal(t, write.Value, value, "combination %d", combination)
+		}
+	}
+	require.NoError(t, mirror.Close())
+}
+
 // listCrashImages returns contents that a power loss within one commit can leave. bbolt syncs the data pages before it writes a meta page.
 func listCrashImages(before, after []byte) (images [][]byte) {
 	const metaSize, tornSize = 2 * vfs.BlockSize, 72

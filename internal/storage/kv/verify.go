@@ -7,6 +7,7 @@ import (
 	"hash/fnv"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
@@ -49,6 +50,8 @@ type treeVerifier struct {
 	file io.ReaderAt
 	// isUsed has one element per allocated page.
 	isUsed []bool
+	// buffers holds those that no page on the present path uses.
+	buffers [][]byte
 }
 
 // treeScan is the state of the traversal of one bucket.
@@ -191,7 +194,13 @@ func (v *treeVerifier) verifyPage(pageNumber uint64, firstKey []byte, depth int,
 		}
 		v.isUsed[index] = true
 	}
-	page := make([]byte, (endPage-pageNumber)*pageSize)
+	var page []byte
+	if last := len(v.buffers) - 1; last >= 0 {
+		page, v.buffers = v.buffers[last], v.buffers[:last]
+	}
+	size := int(endPage-pageNumber) * pageSize
+	page = slices.Grow(page[:0], size)[:size]
+	defer func() { v.buffers = append(v.buffers, page) }()
 	if _, err := v.file.ReadAt(page, int64(pageNumber)*pageSize); err != nil {
 		return err
 	}
@@ -220,7 +229,7 @@ func (v *treeVerifier) verifyElements(page, firstKey []byte, depth int, scan *tr
 		}
 		var err error
 		if isLeaf {
-			scan.previousKey = key
+			scan.previousKey = append(scan.previousKey[:0], key...)
 			err = scan.visitEntry(uint32(getField(0)), key, value)
 		} else {
 			err = v.verifyPage(nativeOrder.Uint64(element[8:]), key, depth+1, scan)
