@@ -38,6 +38,9 @@ const (
 // version from a damaged name.
 var bucketName = encodeValue(nil, []byte("dilmun-kv-v1"))
 
+// openMutex keeps two files from being resident at once, because bbolt maps every page of a file that it opens.
+var openMutex sync.Mutex
+
 type boltStore struct {
 	database *bbolt.DB
 	path     string
@@ -70,6 +73,8 @@ func OpenBolt(path string) (Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open log store %s: %w", path, err)
 	}
+	openMutex.Lock()
+	defer openMutex.Unlock()
 	database, file, err := openDatabase(path, newCommitLogger())
 	if err != nil {
 		return nil, fmt.Errorf("open log store %s: %w", path, err)
