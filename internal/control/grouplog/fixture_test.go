@@ -205,6 +205,7 @@ func (h *testNode) HasForeignOrder(data []byte) bool {
 }
 
 func (h *testNode) HasOwnReplacement([]byte) bool { return false }
+func (h *testNode) HasPendingWithdrawal() bool    { return h.holdsWithdrawal }
 func (h *testNode) HasWithdrawnOrder(data []byte) bool {
 	return string(data) == "replacement" && h.holdsWithdrawal
 }

@@ -50,6 +50,8 @@ type Host interface {
 	HasForeignOrder(data []byte) bool
 	// HasOwnReplacement reports whether an entry replaces this member. It neither acknowledges nor signs such an entry, which therefore needs 4 others.
 	HasOwnReplacement(data []byte) bool
+	// HasPendingWithdrawal is false if HasWithdrawnOrder is for every entry.
+	HasPendingWithdrawal() bool
 	// HasWithdrawnOrder reports whether an entry has a replace order that the member's topology withdraws.
 	HasWithdrawnOrder(data []byte) bool
 	// CanBeCertified reports false if fewer than 4 members can still sign the replacement at index, and no peer has its certificate.

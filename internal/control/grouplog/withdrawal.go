@@ -23,6 +23,10 @@ func (l *Log) discardWithdrawnEntry() {
 
 // FindWithdrawnEntry returns the index of an uncertified replacement that the operators have withdrawn, or 0.
 func (l *Log) FindWithdrawnEntry() uint64 {
+	// Each status asks, and during a catch-up Raft can be 100,000 entries ahead of the certificates.
+	if !l.Host.HasPendingWithdrawal() {
+		return 0
+	}
 	for index := l.Store.GetLastIndex(); index > l.Store.header.Certified; index-- {
 		if l.Host.HasWithdrawnOrder(l.Store.GetEntry(index).Data) {
 			return index

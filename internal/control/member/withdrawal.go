@@ -33,13 +33,17 @@ func (h host) HasOwnReplacement(data []byte) bool {
 		m.filterReplacements(data, func(i seat.Index, _ topology.Replacement) bool { return i == m.config.Seat }) != 0
 }
 
-func (h host) HasWithdrawnOrder(data []byte) bool {
-	m := h.m
-	// Each status asks, and parsing a large topology that often would stall the member.
-	withdrawn := seat.Full.Filter(func(i seat.Index) bool {
+func (m *Member) getWithdrawnSeats() seat.Set {
+	return seat.Full.Filter(func(i seat.Index) bool {
 		newest := m.topology.getOrders(i).Replacement
 		return newest.IsWithdrawn && newest.Serial > m.log.Roster.GetDecidedSerial(i)
 	})
+}
+
+func (h host) HasPendingWithdrawal() bool { return h.m.getWithdrawnSeats() != 0 }
+
+func (h host) HasWithdrawnOrder(data []byte) bool {
+	m, withdrawn := h.m, h.m.getWithdrawnSeats()
 	return withdrawn != 0 && m.filterReplacements(data, func(i seat.Index, order topology.Replacement) bool {
 		return withdrawn.Has(i) && m.topology.getOrders(i).Replacement.Serial >= order.Serial
 	}) != 0
