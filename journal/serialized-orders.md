@@ -46,7 +46,7 @@ A group with fewer than 4 shares of a shard stayed `repairing`, never compacted 
 
 | check | result |
 | --- | --- |
-| `TestRandomOrdersUndoNothing`: 14 processes, restored directories, a stopped root and moves of the root | 8 seeds with 190 steps; 20 of the steps had partitions, and 20 paused nodes. Seed 6 found the fault below. |
+| `TestRandomOrdersUndoNothing`: 14 processes, restored directories, a stopped root and moves of the root | 8 seeds with 190 steps; 20 of the steps had partitions, and 20 paused nodes. Seed 6 found the fault below. At 38cb8b3b, seed 31 passed with partitions and seed 32 with kills. |
 | `TestRandomFaultsCertifyOneCandidatePerVersion` | 30 seeds |
 | `TestOrdersOfTwoDirectoriesUndoNothingInAModel` | 60 seeds of 30 orders |
 | Removing the check of the parent, the certificate, the seat's serial or an accepted candidate | Each fails a test. The last passed all tests until the simulator withheld the signatures and compared the log's candidates. |
@@ -147,6 +147,8 @@ It was not built: the orders of earlier releases lack the request, so the presen
 
 ## What remains
 
+- An order waits up to 4 s longer for a group whose packets are dropped: for its unverified documents, and for a second attempt.
+- Outside `migration`, converted names keep the flags `IsIndependent` and `HasUnboundKeys`, `placement` routes the batches of format 1, and `topology` decodes the orders of earlier releases.
 - A withdrawal loses against a replacement that 4 members have signed. Its command then fails, and a second `--withdraw` reverses the replacement.
 - After a recovery or a move of the root, a revocation waits for a group that has never started, because the record of its start may be lost.
 - A move of the root discards a version that only the former root has, unless that returns first.
