@@ -100,3 +100,10 @@ That is 333 requests once per refresh interval, and the window that has them mis
 
 40 seeds each. With 3 signers that alter psi, none missed; the highest p99 was 90 ms. The slow group's surge with 20 clients missed 2, with 105 and 116 ms against 100.
 **The same group without any fault also missed 2, with 116 and 117 ms**, and its median p99 was 50 ms against 57. A signer there takes 4 ms per request at 80% load, so the limit is within the spread of its queues, and the misses are no slow recovery.
+
+## Through an agent
+
+A trace gave 34 and 50 ms. Of the 33 requests above their limit, about 25 were first attempts on a distant set, mostly without tickets. By reading, one late reply had made a near member silent, and a busy client starts requests before its probe returns.
+Since aa8151ab an attempt is missed only after the round trip of its substitutes, and a second trace had no such attempt among its slow requests.
+
+Three runs of 30 s then gave 9.7, 11.4 and 10.8 ms for Schnorr, and 13.7, 19.3 and 15.6 for ECDSA, with nothing refused. They had 10 cores in all, 3,000 wallets and a tracing build. The near floors were 19 to 24 ms, for round trips of 14.

@@ -38,3 +38,7 @@ Beside 9fe3d9d it took 0.32, 0.24 and 0.26 ms against 0.55, 0.39 and 0.40: **0.5
 | Pool the coordinator's objects | Not built. No allocation takes over 0.5%. |
 | Wake only for the last reply, by `SO_RCVLOWAT` or a poller of our own | Not built. It is the only way to 0.7. It hides each signer's latency and declines from the policy, and saves less across regions. |
 | Omit ECDSA's interim replies, which are 4 of its 8 | Not built. The policy needs them to find a late signer. |
+
+## The agent
+
+In 3 alternating runs on a busy Zen 5, it took 1.36, 1.28 and 1.16 ms at 9fe3d9d, 1.16, 1.09 and 0.96 at 4b0bb5a8, and 0.93, 0.89 and 0.82 now: 0.68 to 0.71 of the release. Its gain was not divided among the changes.
