@@ -39,6 +39,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 
 - [Threshold ECDSA](ecdsa.md)
 - [The VOLE with digits](vole.md)
+- [The CPU time of an ECDSA signature](ecdsa-cost.md)
 - [The OT kernels on 512 bits](ot-kernels.md)
 - [Cheaper base OTs](base-ot.md)
 - [ECDSA in 3 message delays, and the cost around its rounds](ecdsa-tickets.md)

@@ -16,7 +16,7 @@ A model's prototype compared the representations on Zen 5. Cells are µs, as med
 | `b*R2`, secp256k1 | 35 | 12.8 | **12.0** | 17 | 22 | |
 | `b*R2`, Ed25519 | 59 | 19.6 | **17.1** | | | |
 
-Go's `archsimd` has neither IFMA nor a widening 512-bit product. So floats estimate the upper half of each column, and integers give it modulo 2^64, which determines the exact remainder.
+Go 1.27.3's `archsimd` has neither IFMA nor a widening 512-bit product. So floats estimate the upper half of each column, and integers give it modulo 2^64, which determines the exact remainder.
 
 ## Design
 
@@ -27,6 +27,18 @@ Go's `archsimd` has neither IFMA nor a widening 512-bit product. So floats estim
 
 A second model read the bounds and the drivers, and found no overflow and no dependence on secrets. It did not read the compiler's output.
 The timing test gave a t of 0.9 to 2.7 (limit 10) on the six subjects that changed, after 20 s each.
+
+The timing test ran again on d2aeadc3, with the 51-bit limbs, the new check 7 and `modq` in vectors. All 17 subjects gave a t of 0.7 to 2.4, after 14 s each.
+
+## Check 7 by windows
+
+With one term per lane, each of the 125 doublings was a full formula of 1,561 instructions, and each lookup read 17 points. Now a lane is a window. The terms' tables are transposed, so a lookup is one permutation per limb.
+The windows are summed over all terms first, and one packed point takes the doublings, at 479 instructions each. That is about 223,000 instructions instead of 405,000, and 28 µs instead of 41.
+
+## A defect of the compiler
+
+Go 1.27.3 swaps the operands of `AndNot` when it merges it with other logic into one `VPTERNLOG`. For vectors of 15, 12 and 10, `x.And(y.AndNot(z))` gives 2 instead of 4.
+A differential test found it in new code. The only earlier use fed a shift, and its disassembly was correct. `TestNoVectorCodeUsesAndNot` forbids the call. It has not been reported to the Go project.
 
 ## In the service
 
@@ -60,7 +72,7 @@ The Zen 5 had a load average of 140 on 32 threads. Its nodes had 2 cores, and it
 | option | reason |
 | --- | --- |
 | The AVX2 variant | On Zen 3, check 7 took 128 to 141 µs against the portable 159, and a base multiplication 7.7 to 9.0 against 14.4. That is about 6% of ECDSA, for a second set of kernels. |
-| A product and a sum in place of each fused multiply-add | The compiler spills around a fused one, and the stack is aligned to a vector at only 2 of 8 depths; at the others a kernel took 8 to 30% longer. Without it the packed kernels spill nothing, and Ed25519's doubling takes 70 ns at every depth instead of 64 to 85. Whole multiplications gained nothing on the overloaded host. Measure it on a quiet one; it needs one more rounding error per term in the bounds. |
+| A product and a sum in place of each fused multiply-add | The compiler spills around a fused one, and the stack is aligned to a vector at only 2 of 8 depths; at the others a kernel took 8 to 30% longer. Without it the packed kernels spill nothing, and Ed25519's doubling takes 70 ns at every depth instead of 64 to 85. Whole multiplications gain nothing: on a quieter host check 7 took 28.7 µs against 28.4, and `b*R2` 15.8 and 12.9 against 16.3 and 12.3. The added sums replace the spills. |
 | Inversion by divsteps | Inversions are 6% of Schnorr and 2.5% of ECDSA, and by a count of instructions it would halve them. |
 
 ## Where the rest is

@@ -48,7 +48,7 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - Bulk creation collapsed with 63 nodes on 4 cores, and with 280 on 18, once the spare keys had run out. Batches passed from group to group, their calls and handshakes took the CPU time, and key generation timed out.
 - 128 concurrent `RefreshKey` calls can time out.
 - A profile of BIP-340 without AVX-512, beside 9fe3d9d at the same time, had 5% more samples and no single cause: the audit log, `authorizeKey` and the control plane each took under 1% more.
-- The lanes' generator can emit a product and a sum in place of each fused multiply-add, which removed the register spills in a trial. Each product then adds one rounding to its column's error bound. Nobody has timed it.
+- A signer could send `StatusAccepted` only for a session that lasts 2 ms. Omitting it [saved CPU time](ecdsa-cost.md#not-adopted) at 500/s, in noisy runs. The policy's hedges and cancellations depend on it.
 
 A model's review found these by reading:
 

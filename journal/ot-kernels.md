@@ -33,9 +33,10 @@ The pending VOLEs were 8-byte heap objects, 1,024 to a span, and are now values.
 With all of it, a node took 7.7 ms per signature instead of 8.6, in one pair of runs on busy cores.
 Without AVX-512, 4 members took 9.6, 9.6 and 10.0 ms against 10.5, 9.6 and 9.8, on an idle machine. The portable VOLE took 766, 654 and 665 µs against 748, 682 and 681.
 
+`modq` [in vectors](ecdsa-cost.md#each-change) came later.
+
 ## Not built
 
 | option | reason |
 | --- | --- |
-| `modq` in vectors | Computed, not measured. `archsimd` has no widening product on 512 bits, so an element needs 10 limbs of 26 bits and 100 products in place of 16. With unrolled code that saves about 17 µs per VOLE, or 3% of a signature, for a second implementation of each operation. |
 | Fewer bytes by the CRT (ePrint 2025/1722) | Only its abstract and others' notes on it were available. It claims 5 times fewer bytes than earlier OT-based ECDSA, with RSA, and those notes say that one variant rests on a new conjecture. Our 17.7 kB per VOLE are already 4.3 times below the 76 kB of plain DKLs23, so the claim would leave about 15 kB. TLS, copies and sockets are about 10% of the path. It would not help enough for a new assumption. |

@@ -874,3 +874,6 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | e6ebab25 | The missing shard of `TestClientPrefersTheMembersThatHaveTheirShares` has a key. | As strict. A newest shard without keys no longer counts as missing, which has its own test. |
 | 573d33e5 | `TestSpareTicketsLeaveTheStockToSessions` allows 256 spare tickets per second instead of 64. | The product's limit changed in the same commit. A session beside the hoarder must still have the usual latency. |
 | 739437c8 | `TestScheduledRefreshHealsMembersThatNoLeaderReachesTogether` is a plain assertion. | Stricter: the bug is fixed in the same commit. |
+| 3976a59b | `TestReserveThatItsSenderHasErasedCostsNoAttempt` and the test of rule 9 name batches of 512 instead of the largest, which is now 2,048. The latter gains a case of 2,048. | The same numbers as before, and stricter. A second model checked it. |
+| c80901f0 | The new test of batch sizes loses its case of a member that announces no limit. | The announcement is deleted. The case's fault, a helper that drops large batches, stays. A second model checked it. |
+| d2aeadc3 | The backlog's test gives the estimator 7 or 8 waiting goroutines instead of a flag. | The same sequence and assertions. A second model checked it. |
