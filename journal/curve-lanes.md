@@ -57,7 +57,7 @@ The Zen 5 had a load average of 140 on 32 threads. Its nodes had 2 cores, and it
 | the same, 6 up, with refusals | | | 6.3, 6.9, 5.9 | 6.8, 5.9, 6.1 | 11.1, 11.0, 10.1 | 11.7, 10.4, 11.2 |
 | the agent, ms | | | 1.17, 1.21, 1.05 | 0.81, 0.76, 0.75 | 1.18, 1.27, 1.10 | 0.82, 0.75, 0.79 |
 
-**Without AVX-512, Schnorr is up to 13% slower than in 9fe3d9d, and ECDSA at 500/s up to 12%.** The lanes do not run there. The cause is not traced; a bisection that starts with the change of Go is next.
+**Without AVX-512, Schnorr is up to 13% slower than in 9fe3d9d, and ECDSA at 500/s up to 12%.** The lanes do not run there. The cause was not traced, and [later changes](request-path.md#against-9fe3d9d) made up for most of it.
 `per-core.sh peak` on the Zen 3, beside another run, took 2.5 to 2.7 ms per signature and refused 1 to 10%. It has not run with AVX-512.
 
 | change | its own gain |
