@@ -877,3 +877,12 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 3976a59b | `TestReserveThatItsSenderHasErasedCostsNoAttempt` and the test of rule 9 name batches of 512 instead of the largest, which is now 2,048. The latter gains a case of 2,048. | The same numbers as before, and stricter. A second model checked it. |
 | c80901f0 | The new test of batch sizes loses its case of a member that announces no limit. | The announcement is deleted. The case's fault, a helper that drops large batches, stays. A second model checked it. |
 | d2aeadc3 | The backlog's test gives the estimator 7 or 8 waiting goroutines instead of a flag. | The same sequence and assertions. A second model checked it. |
+| 1e4d4c52, d4131ffd, 3fd4f23b, 3ad1dc85, b8173ae5, bf60f7e6, df9808c7, c7b5aa23, bed2c35e, b94f7ff6, 559513c2, 41c2b271, 9f8cbd97, a05c4040 | Tests and fixtures follow changed interfaces, a new flag and a new metric. | As strict. A model that wrote none of the product changes read the removed lines of this row and the next 8. |
+| 22aae2aa, c1deecac, 293ee29e, 8237194d | Comments and one expected path follow moved pages, and a line is reformatted. | No assertion is weaker. |
+| 85f1b705, 1dd3d5df, 1fec6953, 08375799, fd3b5b5d | Tests also cover doubling on Ed25519, public terms, the overview of shards, `p256` on 32 bits and partitions. | Stricter. |
+| eb71815b | `modq`'s tests follow its operations on groups, and run on both paths, also with the largest operands. | As strict, except that `SumProducts` gets 5,000 inputs per path instead of 40,000, of whole groups up to its new `MaxProductCount`. |
+| 29e09f4f | `TestPointCacheReturnsNoOtherPoint` becomes `p256`'s `TestCacheReturnsNoOtherKey`. | The same collisions, and two more invalid encodings. |
+| c205f835, 3cf70bcc | The pacing of redials came and went, with its 3 tests and its use in the simulator. | No earlier test changed. |
+| 3e6f5d18 | The pinned conversions of formats 3 and 4 change, because bindings are packed. | The pins belong to the unreleased format 5, and no fixture changed. A new pin only detects later changes. |
+| 263449ee | `TestIsolatedOriginalDoesNotSignAgainstItsCopy` is a plain assertion. A new test of a copy whose peers were abandoned expects a known limit. | Stricter. |
+| 3ce2ce10, d42861ea | CI overlaps its steps. The end-to-end steps have 7 cores instead of 10, and a cluster with the race detector 3 instead of 4. | The same packages and deadlines. With fewer cores more race tests can be inconclusive, still up to a fifth of a package. |
