@@ -68,6 +68,9 @@ The builds alternated on an idle machine of 32 cores without AVX-512, on ext4. A
 With 768 in flight, up to 13 requests of a run were refused and repeated before, and up to 3 after. **Both names cost 2.19, 2.01 and 1.97 times a label, so the limit of 2 is not reliably met.**
 The new build also has other work of that period, such as a faster verification of P-256.
 
+A group to which a tool had dealt 2.4 million wallets took 60,000 more at 2,266 per second, with 768 in flight, no refusal and at most 1,161 MiB per node.
+That was one run on 22 cores of a busy machine. **No run has created all 2.5 million through the API at this rate.**
+
 One group uses about half of the cores. Timers in `Flush` showed why: with 1,024 in flight the leader's control goroutine was busy for 96% of the time, at 400 µs per request.
 Of those, 97 applied the entry, 96 synced and sent it, 78 checked the queue and 37 tracked its own requests. With 256 in flight an entry took 50 ms, and a sign-up waited for more than two.
 
