@@ -40,3 +40,28 @@ A group keeps 5% of each curve's keys, or `spare_shards` if that is more. At 2.5
 A setting for the percentage was not added: `spare_shards` already raises the number, and 5% costs 5% of the memory.
 
 Generation stays serial. A shard takes the leader 28 ms to combine and 27 ms to check, each in an iteration of its own, and every member 27 ms to apply.
+
+## At full size
+
+These are single runs of `wallets.sh` on 2,580 [dealt shards](packed-tables.md#a-full-group-in-70-s), under 500 signatures and 25 sign-ups per second, with all processes on 7 cores and one disk.
+
+| measure | before | after | roofline |
+| --- | --- | --- | --- |
+| An empty disk is rebuilt; with 2 kills | 191 s; 204 s | 108 s; 105 s | About 55 s on one core: 16 ms of key checksum and 4 ms of the rest per shard, and 3 s to write 680 MB. |
+| Bytes written, of which 790 MiB stay | 1,636 MiB | 1,251 MiB | |
+| 42 epochs from one peer, without load, on 3 cores | | 269 s: 118 for the entries, 151 for the shares | About 130 s: 0.6 ms of serial arithmetic per entry, and 1.2 ms per record's shares on 2 cores. |
+| The same under load, with a kill | | 345 s, before the fix of the status | |
+| A restart beside that log of 953 MiB | 10.4 s, with a kill within a commit | 6.8 to 7.0 s in 5 runs, none of which hit a commit | 3.4 s without the log. The comparison after such a kill takes about 0.9 s, scaled from 620 MB. |
+
+| change | why |
+| --- | --- |
+| A repair starts every 30 ms. | The pace alone took 155 s, and the recipient now needs 20 ms per shard. The download takes about 25 s, because each of 7,700 chunks has its own sync. |
+| Repaired shards are registered every 250 ms, and at once after the last. | Each had been an entry, with 3 syncs on every member. The two changes were measured only together. |
+| Two shards apply their missed epochs at once. | That was 60% of a catch-up. The gain was not measured alone, and a profile on shared cores showed only 1.1 cores in use. |
+| The status reads no uncertified entry without a pending withdrawal. | A voting follower gets the backlog through Raft far ahead of the certificates. Reading those entries 10 times per second took a third of its CPU time. |
+| The two log files are compared in one pass, and verified with reused buffers. | Two scans with a lookup per row took about 4 s. The buffers cut the verification of 620 MB from 1.0 to 0.19 s of CPU time. |
+| **A mistake:** both files were opened concurrently. | bbolt maps every page while it opens a file, so the resident size reached 2.2 GiB. Now only the verification is concurrent, and the peak is 1,390 MiB. A longer retained log still raises it. |
+
+A quarter of the shares' CPU time is the runtime's list of secret allocations (`addSecret`), mostly those of HPKE. Nothing was done about it.
+
+A sign-up waits for an election if the killed node was the leader. That took 2.2 s once, and misses the limit of 1 s for the p99 of a short window.
