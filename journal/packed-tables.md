@@ -56,7 +56,8 @@ So a group rejects only first steps from 1 GiB of names, and later ones from 2 G
 
 ## What still grows with the shards
 
-The status, the choice of the next refresh, a tick and a capture each visit every shard once, and read no key. The manifest has 38 bytes per chunk, and the scrub reads every file once per pass.
+An overview of the shards lasts until an entry does more than create keys, so no iteration, status or heartbeat visits them. A refresh, a tick and a capture still visit each once, and a creation visits the spare ones.
+The manifest has 38 bytes per chunk, and is written with each snapshot. The scrub reads every shard file once per minute, in the background.
 A recovery order and `restore-keys` read all names. A start verifies both log files, whose retained records grow with the keys and the absence.
 A running member that rejoins, or reopens its stores, holds its old state while it loads the new one; that peak was not measured.
 
@@ -64,14 +65,51 @@ All of the heap stays locked in memory, because the runtime copies secrets freel
 
 ## Measurements
 
-[The figures](../docs/performance.md#wallets) come from a machine with a load average of 100 to 280 on 32 cores, and a shared disk. They show that the memory fits, and say little about latency.
+The first figures came from a machine with a load average of 100 to 280 on 32 cores, and a shared disk. They show that the memory fits, and say little about latency.
 
 | run | result |
 | --- | --- |
 | 2.5 million sign-ups at idle priority, in 3 parts, with 1,024 in flight | 51 minutes. The CPU time per wallet was 9.6, 7.1 and 6.9 ms, so it did not grow. 583,000 attempts were refused and repeated, nearly all as `overloaded`. |
 | The first run on the converted group, at 500 signatures/s, while it generated its spare keys | 754 steps above 100 ms. A restart took 13.3 s, and 200 requests were refused beside it, with all processes on 4 cores. It was not repeated there at that rate. |
 | A rebuild with 2 kills, converted group | Stopped after 4 minutes with 1,100 of 2,567 shards left. A shard took 170 ms, of which 40 were CPU time. The member was current after a later start. |
-| Steps above 100 ms | They occur at 250,000 wallets too. Whether the disk, the scheduler or key generation causes them was not traced. |
+| Steps above 100 ms | They occur at 250,000 wallets too. The script [miscounted](#the-stalls) them. |
 | Two groups with shards of 2 keys, one of them filled to 4,096 shards | 40 of 40 new labels went to the other group, a creation for the full one was refused in 1 s, and it signed 500 of 500 requests. The error had blamed missing members. |
 | Locked memory at 1.9 million wallets | The heap and 3 MiB of the binary, and nothing of the log files. |
 | 128 concurrent `RefreshKey` requests, renewed as they ended, with 5 members | The member keys rotated every 1.2 s, and a request timed out after 30 s. The benchmark shortens the refresh interval instead. |
+
+## A full group in 70 s
+
+A fill through the API costs 5 CPU-hours. So a tool outside the product dealt shards into a stopped group: it drew the polynomials, wrote the 7 shard files, added a passkey owner and 3 name records per key, and signed a snapshot with the members' keys.
+It wrote the 42 epochs too, as valid records of 5 members that all reuse one set of seeds. The absent members do the same work for those, but that log has no ticks and no rotations.
+[The figures](../docs/performance.md#wallets) are from such groups. `wallets.sh` repeats them on one that it fills through the API, which has not been run at this size.
+
+With 3 names per wallet the index stays in memory. It takes 91 MB and the names 290 MB, and every phase stayed below 1,420 MiB. A lookup of all 2.5 million labels took 584 s on idle cycles.
+
+## The stalls
+
+**Most were an error of the script.** It subtracted two counters from separate scrapes, so the steps between them counted. It reported 171 in a run whose traced node had no step above 40 ms.
+With one scrape, 3 runs at 2.5 million had none. The guess had been the disk, and the syncs do take a quarter of the control goroutine's time: 3 commits per entry, with 3 serial syncs each.
+Each precedes a message that depends on it, so none was removed. An execution trace before the changes below had one step of 101 ms, over half of it in syncs.
+
+| work at 2,580 shards, as a part of one core | before | after |
+| --- | --- | --- |
+| The leader chose the next refresh in every iteration. | 9.6% | Once per refresh |
+| The status and the heartbeats compared all update keys. | 1% | Once per entry that is no creation |
+| Each snapshot job built maps of all chunks. It now counts their uses. | 1.8% | 1.6% with 2 refreshes per second in place of 0.24, so the gain is unmeasured. |
+| The scrub read about 30 blocks and files per heartbeat on the control goroutine. | 2.5% of its time | In the background |
+
+The scrub's task first woke the event loop when it ended. That changed the simulator's schedules and failed 4 scenarios, and it cost a wake-up, so its result now waits for the next tick.
+
+## The tail
+
+| group | p99.9 of Schnorr; of ECDSA in ms, per run of 40 s |
+| --- | --- |
+| 75,000 | 16.5; 19.8, and 13.1; 18.3 |
+| 2.5 million | 39.2; 47.4, and 31.5; 54.5, and 24.4; 36.9 |
+| 2.5 million, in a build that never collects | 17.8; 24.7 |
+| 75,000 and 2.5 million at 4b0bb5a8, once each | 19.7; 29.8, and 31.4; 53.8 |
+
+**The limit of 1.5 times is missed, and the changes above did not measurably shorten the tail.** The cause is the garbage collector: marking takes 32 ms against 7, and each refresh forces a collection, every 4 s against every 2 minutes.
+All 7 members collect at the same moment, here on 7 shared cores, so separate machines may do better. That was not measured.
+
+A shard has about 30 heap objects, 8 of them for its checksums and 6 for its chunks. Packing those, or refreshing several shards per collection, are the options that remain.
