@@ -400,7 +400,7 @@ With the two product fixes, the same seed gave no violation and nothing inconclu
 
 ## Orders, recovery, imports, namespaces and session keys
 
-These runs used 14 nodes on 5 or 6 saturated cores, at 40 to 60 sign calls per second. Each group ran every listed scenario.
+The first 4 runs used 14 nodes on 5 or 6 saturated cores, at 40 to 60 sign calls per second, and each group ran every listed scenario. The last grew to 21 nodes, on 8 cores at 60 per second.
 
 | commit | seed | scenarios | signatures | violations | inconclusive |
 | --- | --- | --- | --- | --- | --- |
@@ -408,6 +408,7 @@ These runs used 14 nodes on 5 or 6 saturated cores, at 40 to 60 sign calls per s
 | 4b0bb5a8 | 2 | 9, with the restores and recovery orders | 18,997 | 1 of P6 | 1 answer after 2.05 s, beside a stall of 0.39 s |
 | 06b99c97 | 3 | 11 others | 11,060 | 0 | 0 |
 | d4c87f7e | 4 | the 2 partitions | 5,315 | 0 | 0 |
+| 38cb8b3b | 5 | all 31, the growth and the overload | 38,177 | 0 | 101 answers to the flood after more than 2 s, beside stalls of the checker. So the command failed; the longest refusal took 2.6 s. |
 
 The check had expected `fleet recover` to end the pending delays even if every silent member returns with its log. The docs say that they only pause, and they did.
 That also showed a false sentence in `docs/api.md`, by which the delay starts again.
