@@ -93,8 +93,39 @@ The same temporary build logged each attempt, and a Go execution trace showed tw
 
 **Wrong guesses.** Probing only after a miss saved the last probe, but a client then needed two hedges to leave a region. A background turn of one task, instead of 16, failed three tests that depend on the order of tasks, and was dropped without a measurement.
 
-**Not possible under the present rules.** A ticket must be younger than its shard's epoch. So after the refresh of a busy key's shard, each client's first ECDSA request needs a second round trip: 66 ms in the distant region, against a limit of 40.
-That is 333 requests once per refresh interval, and the window that has them misses. It follows from reading, and was not measured.
+### A refresh of a busy shard
+
+A ticket or nonce must be younger than its shard's epoch, and announcements reach 100 clients per second. So after a refresh, most clients' first request for that shard is declined, and needs a second round trip: 55 to 70 ms across regions.
+In a traced healthy window, that put 22 of 2,467 Schnorr and 37 of 2,541 ECDSA requests above their limit, and 74 and 153 while a region was away. A burst during 21 overdue refreshes had 129 ms for both schemes.
+The benchmark has about 30 shards, so few windows have a refresh, and those miss. A full group has 2,441, of which each client's nonces miss 2 or 3. That is about 0.1% of its requests, by estimate, and was not run.
+An invitation that precedes its refresh by 10 s would let the prepared nonces reach every client. It was not built, and would not help ECDSA.
+
+### Results of the second round
+
+On a shared Zen 5 with 22 cores, **one run each**, with windows of 10 s and other changes of the CPU time. Cells are Schnorr / ECDSA, and no signature was invalid. docs/performance.md has the windows that are not listed.
+
+| window | p99.9 above the floor, ms | remark |
+| --- | --- | --- |
+| region 0; region 1 stutters | 160 / 255; 268 / 359 | |
+| is cut off for 5 s | 283 / 205; 297 / 254 | |
+| returns after that | **102 / 101**; 24 / 82 | The first had floors of up to 182 ms, as region 0's cold return had 131. 4 cores make the handshakes of all clients. Not traced. |
+| region 0 is away, without the reserve | 16 / **101** | A few attempts were aborted after a refresh. |
+| 2 s after a restart of 4 nodes | **26 refusals** | Floors of up to 1.2 s, so the generators were saturated. Not traced. |
+| the burst | **28 / 51** | One stall of 0.15 s on the nearest members. |
+| the busy Schnorr key with other load on the machine | **28 / 73** | Floors of 48 ms. |
+
+On a Zen 3 of 32 cores without AVX-512, 4b0bb5a8 and 79c71e83 ran alternately, with clean floors and no refusal. **Every run misses, the busy key gained nothing, and Schnorr's p99 got worse.** Its cause was not traced; the candidates are the third worker and the joined writes.
+
+| | 4b0bb5a8 | 79c71e83 |
+| --- | --- | --- |
+| burst, ECDSA | 189, 138, 144 | 158, 69, 77 |
+| burst, Schnorr; its p99 | 30, 37, 38; 9, 10, 12 | 56, 27, 34; 29, 17, 20 |
+| busy ECDSA key | 314, 274, 149 | 254, 292, 171 |
+| Schnorr beside it; its p99 | 48, 35, 16; 17, 11, 8 | 49, 47, 141; 33, 34, 81 (the last with a refresh) |
+
+An earlier comparison of the rotation and of region 0's outage, with 5d6204df, is useless: the host withheld 56 to 750 s of CPU time per run, and one run of each commit refused thousands of requests.
+
+**Not run:** 3 repetitions on one machine, windows of 20 s, 2.5 million wallets, the stutter of region 2, and the 28 nodes of the burst on a few busy keys.
 
 ### The two load scenarios
 
