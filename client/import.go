@@ -95,6 +95,7 @@ func (i *Import) buildRequest(defaultNamespace string) auth.Request {
 type ImportResult struct {
 	Key *Key
 	// Err is CodeConflict if the label has another key, chain code or first owner, and CodeKeyDeleted or CodeKeyDisabled as for CreateKey.
+	// It is CodeNoQuorum if the label's key is in a shard that is declared lost.
 	Err error
 }
 

@@ -161,10 +161,16 @@ func (m *importer) runCalls(ctx context.Context, calls [][]importRequest) error 
 func (m *importer) runCall(ctx context.Context, requests []importRequest) error {
 	answers, err := m.fetchAnswers(ctx, requests)
 	if err != nil {
-		if !apierror.GetCode(err).IsRetryable() {
+		switch isShardLost := apierror.IsShardLost(err); {
+		case isShardLost && len(requests) == 1:
+			m.setResult(requests[0].importTask, ImportResult{Err: err})
+			return nil
+		case !apierror.GetCode(err).IsRetryable():
 			return err
-		} else if err := m.waitForRetry(ctx, err, batchRetryDelay); err != nil {
-			return err
+		case !isShardLost:
+			if err := m.waitForRetry(ctx, err, batchRetryDelay); err != nil {
+				return err
+			}
 		}
 		return m.runCalls(ctx, slices.Collect(slices.Chunk(requests, (len(requests)+1)/2)))
 	}

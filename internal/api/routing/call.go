@@ -319,6 +319,9 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 	e.isRefused = e.isRefused || failure.Code == apierror.Overloaded || failure.Code == apierror.NoQuorum
 	e.hasUnknownOutcome = e.hasUnknownOutcome || !isLoadShedding(failure)
 	node.recordAnswer()
+	if apierror.IsShardLost(failure) {
+		return false, e.confirmFailure(failure)
+	}
 	switch failure.Code {
 	case apierror.Unavailable, apierror.NoQuorum:
 		if failure.Code == apierror.Unavailable || !e.NeedsOtherGroups {
@@ -345,18 +348,24 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 			}
 		}
 	default:
-		// The members that have answered may be stale, and confirm this error later.
-		e.settled = nil
-		missingCount := seat.Threshold - e.countFailures(failure.Code)
-		if missingCount <= 0 || e.OnlyNode != nil {
-			return false, failure
-		}
-		if e.Collect == nil {
-			// Each surplus attempt of Sign would be a whole coordination.
-			e.width = missingCount
-		} else {
-			e.width = max(e.width, missingCount)
-		}
+		return false, e.confirmFailure(failure)
 	}
 	return false, nil
+}
+
+// confirmFailure returns failure if 4 members have reported its code, and otherwise makes the call ask more members.
+func (e *execution[Response]) confirmFailure(failure *apierror.Error) error {
+	// The members that have answered may be stale, and confirm this error later.
+	e.settled = nil
+	missingCount := seat.Threshold - e.countFailures(failure.Code)
+	if missingCount <= 0 || e.OnlyNode != nil {
+		return failure
+	}
+	if e.Collect == nil {
+		// Each surplus attempt of Sign would be a whole coordination.
+		e.width = missingCount
+	} else {
+		e.width = max(e.width, missingCount)
+	}
+	return nil
 }

@@ -153,6 +153,8 @@ func (t *Tracker) Advance(view *View) {
 			pending.done(pending.reply)
 		case pending.replyBy != 0:
 			return false
+		case pending.checkLostShards(view) != nil:
+			pending.done(Reply{Err: pending.checkLostShards(view)})
 		case age > noQuorumTimeout && now-pending.quorumAt > quorumGrace && !view.expectsQuorum():
 			pending.done(Reply{Err: apierror.New(apierror.NoQuorum,
 				"%d members of group %d are voting, and %d are needed",
@@ -172,6 +174,16 @@ func (t *Tracker) Advance(view *View) {
 		}
 		return true
 	})
+}
+
+// checkLostShards returns an error if the request waits for 4 holders of a shard that is declared lost, and fewer are live.
+func (pending *pendingRequest) checkLostShards(view *View) error {
+	for _, slots := range pending.slots {
+		if view.State.IsShardLost(slots.Shard) && view.FilterHolders(view.Live, slots.Shard).GetSize() < seat.Threshold {
+			return apierror.NewShardLost(view.State.Scope.Group, slots.Shard)
+		}
+	}
+	return nil
 }
 
 // findDecision is State.FindDecision. Only an entry can decide a request.
@@ -279,6 +291,9 @@ func (pending *pendingRequest) isRestriction() bool {
 // buildReply sets the reply and the awaited index, unless a requested refresh is still to come.
 func (pending *pendingRequest) buildReply(view *View, decision *groupstate.Decision) bool {
 	outcome := decision.Outcome
+	if operation := pending.request.Operation; operation == auth.CreateKey || operation == auth.RefreshKey {
+		pending.slots = outcome.Slots
+	}
 	awaitedIndex := outcome.Index
 	if outcome.Epoch != 0 {
 		shard := view.State.Shards[outcome.Slots[0].Shard]
@@ -291,9 +306,6 @@ func (pending *pendingRequest) buildReply(view *View, decision *groupstate.Decis
 	if outcome.Epoch != 0 {
 		pending.reply.Unhealed = findUnhealed(view.State, outcome)
 		pending.reply.UnhealedRunning = pending.reply.Unhealed & view.Responsive
-	}
-	if operation := pending.request.Operation; operation == auth.CreateKey || operation == auth.RefreshKey {
-		pending.slots = outcome.Slots
 	}
 	return true
 }

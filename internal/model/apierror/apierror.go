@@ -137,6 +137,20 @@ func NewOverloaded(retryAfter time.Duration, format string, args ...any) *Error 
 	return &Error{Code: Overloaded, Message: fmt.Sprintf(format, args...) + "; retry after " + retryAfter.String(), RetryAfter: retryAfter}
 }
 
+// shardLostNote marks the message of NewShardLost, also after it has passed through other nodes.
+const shardLostNote = " is declared lost, so its keys are unusable unless a fourth member's shard file returns"
+
+// NewShardLost returns the error of a request that needs a lost shard. It is not final, because the shard may return.
+func NewShardLost(group uint16, shard uint32) *Error {
+	return New(NoQuorum, "shard %d of group %d%s", shard, group, shardLostNote)
+}
+
+// IsShardLost reports whether err stems from NewShardLost. An immediate repetition fails again.
+func IsShardLost(err error) bool {
+	coded, ok := errors.AsType[*Error](err)
+	return ok && coded.Code == NoQuorum && strings.Contains(coded.Message, shardLostNote)
+}
+
 // Error implements the error interface.
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
 

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -27,6 +29,12 @@ func (c *cluster) toggleShardFiles(nodes ...*simulator.Node) {
 // startWithLostShard leaves keyID's shard, which has the group key, on seats 4 to 6, and follows the command `fleet declare-shards-lost`.
 func startWithLostShard(t *testing.T, settings topology.Settings) *cluster {
 	c := startCluster(t, settings)
+	c.declareShardLost()
+	return c
+}
+
+func (c *cluster) declareShardLost() {
+	t := c.t
 	c.DisableChecker()
 	require.True(t, c.GetCertifiedState().Shards[c.keyID.Shard].HasGroupKey)
 	c.toggleShardFiles(c.Nodes[:4]...)
@@ -45,7 +53,23 @@ func startWithLostShard(t *testing.T, settings topology.Settings) *cluster {
 	c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].LostShards = order })
 	c.PushTopology(seat.Full)
 	c.WaitUntil(recoveryTimeout, "convergence", c.IsConverged)
-	return c
+}
+
+func TestRequestsThatNeedALostShardNameTheCause(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	creation := auth.Request{Operation: auth.CreateKey, Scheme: c.keyID.Scheme, Count: 1, Label: "user-1"}
+	require.Equal(t, c.keyID.Shard, c.Nodes[0].RequireCall(c.AuthorizeRequest(creation)).Keys[0].ID.Shard)
+	c.declareShardLost()
+	lookup := creation
+	lookup.FindOnly = true
+	for index, request := range []auth.Request{{Operation: auth.RefreshKey, KeyID: c.keyID}, lookup, creation} {
+		for _, node := range []*simulator.Node{c.Nodes[0], c.Nodes[6]} {
+			call := node.StartCall(c.AuthorizeRequest(request))
+			c.AdvanceTime(time.Second)
+			require.True(t, apierror.IsShardLost(call.Err), "request %d returned %v", index, call.Err)
+			require.False(t, apierror.IsRejected(call.Err))
+		}
+	}
 }
 
 func TestGroupWithALostShardWorksWithoutIt(t *testing.T) {
