@@ -11,7 +11,7 @@ each other and with the simulator, and the run with the race detector asserted d
 | Repeat refused calls in the tests' client | It covers neither the CLI nor the tests that expect a refusal, which would each wait for the whole timeout. |
 | **Own cores for each cluster, and one rule for the race detector** | Chosen. |
 
-`scripts/test.sh` runs the CPU-bound packages, then the other libraries, then each package of real processes alone. `processtest.CorePool` binds each cluster to 5 cores, or to 3 with the race detector.
+`scripts/test.sh` runs the CPU-bound packages, then the other libraries, then each package of real processes alone. `processtest.CorePool` binds each cluster to 5 cores, or to 4 with the race detector.
 At load averages of 60 to 100 on 32 cores, none of the 164 tests of `./test` was inconclusive with the race detector, in one run with 5 cores each.
 `racereport` fails on a data race, a crash, or any failure that is not a refusal or a late answer, and bounds the share of those.
 Its cost is that a test that ends with a refusal does not reach its later assertions in that run. The run without the race detector has them all.
@@ -25,7 +25,7 @@ Most of the suite with random pauses of up to 2.4 s (147 tests passed, 29 failed
 A test whose subtests start the clusters was not itself parallel, so nine of them, and one that waits a minute, ran one at a time before all others. That was 328 of the 627 s of `./test`.
 The wrong guess was that the cores per cluster bound the time; 2 cores with the race detector changed nothing while that phase lasted.
 
-With the race detector, `./test` used 1.7 of each cluster's 4.6 cores, and none of its 183 tests was inconclusive, so a cluster now has 3. Its profile is flat, so leaving the curve arithmetic uninstrumented would gain little.
+With the race detector, `./test` used 1.7 of each cluster's 4.6 cores, and none of its 183 tests was inconclusive. With 3 cores a new cluster refused 8 of its first 30 signatures, so it keeps 4. Its profile is flat, so leaving the curve arithmetic uninstrumented would gain little.
 The linter and the race detector's CPU-bound packages run at low priority beside the end-to-end steps, which have two sets of cores.
 
 Ed25519 verification was 52% of a sample of the simulator's profile. `roster.Key.Verify` now remembers its last valid signatures, which also serves a node. Three scenarios took 4.3 s instead of 4.8, in one run each; the whole suite was not compared.

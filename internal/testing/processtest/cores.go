@@ -15,7 +15,7 @@ const (
 	// DeadlineCoreCount lets 7 nodes renew their ECDSA setups well within the deadline of a request, also under load.
 	DeadlineCoreCount = 5
 	// RaceCoreCount is for tests with the race detector, whose refusals are tolerated.
-	RaceCoreCount = 3
+	RaceCoreCount = 4
 )
 
 // CorePool divides the cores of this process among the clusters that run at once, so that no test starves another's nodes.
