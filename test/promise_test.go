@@ -31,7 +31,7 @@ func TestP1SignaturesVerifyThroughRefreshAndFaults(t *testing.T) {
 		makeFault(9, history.ActionResume, nodes[2]),
 		makeFault(14, history.ActionKill, nodes[4:]...),
 	})
-	outcome.requireNoRefusal(t)
+	requireNoRefusal(t, outcome.summary)
 	require.ElementsMatch(t, nodes[:4], outcome.listSigners(15, 22))
 
 	epochs := map[string]map[uint64]bool{}

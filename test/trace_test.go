@@ -128,15 +128,16 @@ func (c *cluster) requireNoViolations(report *history.Report) {
 	}
 }
 
-// requireNoRefusal fails with the first error of a signature, also if the faults of the trace excuse it.
-func (o *traceOutcome) requireNoRefusal(t *testing.T) {
+// requireNoRefusal fails if a signature was refused, once for each error code, which racereport reads.
+func requireNoRefusal(t *testing.T, summary loadgen.Summary) {
 	t.Helper()
-	for _, record := range o.records {
-		if record.Operation == history.OperationSign && record.Error != "" {
-			require.NoError(t, fmt.Errorf("%s: %s", record.Error, record.ErrorMessage))
-		}
+	if summary.RefusedCount == 0 {
+		return
 	}
-	require.Zero(t, o.summary.RefusedCount)
+	for code, count := range summary.Refusals {
+		assert.NoError(t, fmt.Errorf("%s: %d requests failed", code, count), "the first error is %q", summary.FirstRefusal)
+	}
+	t.FailNow()
 }
 
 // listSigners returns the nodes that signed a request which was scheduled from fromS and answered before untilS.
@@ -245,7 +246,7 @@ func TestTraceWithWipedAndRestoredDisks(t *testing.T) {
 		makeFault(11, history.ActionKill, nodes[0]),
 		makeFault(11.5, history.ActionStart, nodes[0]),
 	})
-	outcome.requireNoRefusal(t)
+	requireNoRefusal(t, outcome.summary)
 	c.waitForRecovery()
 	c.forceSigners(outcome.listKeys(), nodes[:4]...)
 }
