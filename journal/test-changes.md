@@ -886,3 +886,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 3e6f5d18 | The pinned conversions of formats 3 and 4 change, because bindings are packed. | The pins belong to the unreleased format 5, and no fixture changed. A new pin only detects later changes. |
 | 263449ee | `TestIsolatedOriginalDoesNotSignAgainstItsCopy` is a plain assertion. A new test of a copy whose peers were abandoned expects a known limit. | Stricter. |
 | 3ce2ce10, d42861ea | CI overlaps its steps. The end-to-end steps have 7 cores instead of 10, and a cluster with the race detector 3 instead of 4. | The same packages and deadlines. With fewer cores more race tests can be inconclusive, still up to a fifth of a package. |
+| 1a380a44 | Three tests of `bench` report refused signatures by their codes before they compare the count. | With the race detector such a refusal is now inconclusive, as elsewhere. The plain run is as strict. The cores of d42861ea are 4 again. |
