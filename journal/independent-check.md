@@ -122,6 +122,9 @@ expected and an observed value, and the self-test covers only their comparison.
 
 ### A fleet on other machines
 
+[Set up a fleet](../docs/operations.md#set-up-a-fleet) of 2 nodes on each of 7 machines, with `--refresh-interval 10s --max-absence 40s --shard-size 64 --spare-shards 32`.
+Run the check on an eighth with `--fleet operator --operator-key alice.key --operator-key bob.key`, and inject faults of 3 to 25 s. Compare the faults that it infers with yours, because a node that fails by itself looks the same.
+
 With `--fleet` the check injects no fault, and knows none. Two designs were considered.
 
 | option | result |
