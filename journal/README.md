@@ -135,6 +135,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [The baseline](baseline.md)
 - [280 nodes on one machine](one-machine.md)
 - [Measuring the fleet on separate machines](fleet-measurement.md)
+- [Where the time goes in the main job](where-the-time-goes.md)
 - [Measuring against the first release](release-measurement.md)
 - [The figures of release 5de5922](second-release-measurement.md)
 
