@@ -243,7 +243,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="DilmunNameLimitNear"}', value: 1}
 
-  - name: two groups keep rival topologies of one version
+  - name: two groups keep conflicting topologies of one version
     interval: 1m
     input_series:
       - {series: 'dilmun_serving{job="dilmun", instance="n0", group="0", node="0"}', values: 1x30}

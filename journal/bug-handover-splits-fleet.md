@@ -12,9 +12,9 @@ A document of former operators counts as a rival only if 4 proven members of a g
 
 **Cost.** A rule of log format 4, and up to 4 transfers in a topology. A released SDK that holds the discarded document needs a new `topology.json`.
 
-**What remains.** Up to 3 members that alone hold the former operators' order stay on it until `node replace`. `TestOrderUnitesThreeMembersWithARivalOfAHandover` is expected to fail.
+**What remains.** Up to 3 members that alone hold the former operators' order stay on it until `node replace`. `TestOrderUnitesThreeMembersWhoseBodyConflictsWithAHandover` is expected to fail.
 
-**Tests.** `TestSomeOrderUnitesAHandoverAndItsRival` failed before the fix. `TestOrderUnitesMembersWithAHandoverAndWithItsRival`, `TestTransferNeedsThePresentConsentOfItsOperators` and `TestTransferAppliesOnlyInAnEntryOfFormat4` are new. The script passed once.
+**Tests.** `TestSomeOrderUnitesAHandoverAndAConflictingBody` failed before the fix. `TestOrderUnitesMembersWithAHandoverAndWithItsRival`, `TestTransferNeedsThePresentConsentOfItsOperators` and `TestTransferAppliesOnlyInAnEntryOfFormat4` are new. The script passed once.
 
 **A fault of the first fix.** A model that tested it found that every order became the resolution, so former operators could block orders for all groups. Only `fleet push` proposes a transfer now,
 also for a document that an earlier resolution has discarded without one. The tester's script passed once, and `TestOrderBesideARivalNeedsNoFormerOperators` covers it.

@@ -12,7 +12,7 @@ Other models found three faults in the first fix, of which the first lost all ke
 | It wrote shard files under the mount point of an unmounted volume, which defeated the guard of `adopt-state`. | It writes only if `log.db` is in place or has no name left. |
 | It overwrote the shard files of another node's volume. | It verifies the directory's identity first. |
 
-The tests are in `scenario/custody_test.go`, `vault/scrub_test.go`, `keystore/scrub_test.go` and `kv/openfile_test.go`. Each fails without its part of the fix. The four scripts pass with their variants and controls.
+The tests are in `scenario/custody_test.go`, `sharestore/scrub_test.go`, `keystore/scrub_test.go` and `kv/openfile_test.go`. Each fails without its part of the fix. The four scripts pass with their variants and controls.
 
 It costs two `stat` calls per write, and a node whose file was removed does not sign for about 3 s.
 A keystore that another one replaces is not kept.

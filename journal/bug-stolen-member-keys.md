@@ -4,7 +4,7 @@ A model found these by reading, and argued that they have no complete fix. Anoth
 
 ## A replaced member key freezes its seat
 
-`TestReplacedMemberKeyCannotFreezeItsSeat` is expected to fail.
+`TestReplacedMemberKeyCannotFenceItsSeat` is expected to fail.
 
 **Argument.** After a full copy, "the thief rotated the key and the member returns" and "the member rotated it and the thief returns" consist of the same messages.
 Ignoring the proof leaves a seat to the thief. Obeying it stops an honest member, which is the smaller harm.

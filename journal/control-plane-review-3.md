@@ -10,7 +10,7 @@ Each test was seen to fail before its fix. For the first, that was a variant whi
 | finding | attacker | fix | test |
 | --- | --- | --- | --- |
 | After 4 lost logs, a survivor described a snapshot without a key's owner. The remedy named it, although 2 honest survivors described another. All 7 became `current` without an alert, and the key signed without its owner. | 1 member, an outage, and a credential | The remedy lists the states, and names no order while they differ. Honest survivors catch up with each other. | `TestRemedyNamesNoStateThatAnotherSurvivorContradicts` |
-| A rejoining member signs whatever incarnation a heartbeat names. A leader kept a command for the next one, let the attempt time out, and committed it after the rejoin. The member froze its own seat. | 1 leader, no stolen key | The command signs the nonce of the incarnation that it ends. No earlier attempt knows the last nonce. A second model reviewed this design. | `TestCorruptLeaderFreezesNoSeatWithTheRejoinOfAnEarlierAttempt` |
+| A rejoining member signs whatever incarnation a heartbeat names. A leader kept a command for the next one, let the attempt time out, and committed it after the rejoin. The member froze its own seat. | 1 leader, no stolen key | The command signs the nonce of the incarnation that it ends. No earlier attempt knows the last nonce. A second model reviewed this design. | `TestCorruptLeaderFencesNoSeatWithTheRejoinOfAnEarlierAttempt` |
 | `node replace` believed any member's remedy. By reading, it then sent the order to that member alone and exited with 0, or abandoned a log of a healthy group. | 1 member | Such an order goes to every node. No log is abandoned while 4 members are `current`. | `TestOrderReachesTheGroupWithoutItsWaitingNode` and `TestRemedyOfOneMemberAbandonsNoLogOfAGroupWithAQuorum`, which check the two parts without a corrupt process |
 | Since bed0b7d a member refused to store an unbound handover that its own topology contains, once a later handover had reached it. By reading, members then disagree on an honest leader's entry, and with 2 of them down the log can stall. | none | A prefix of the member's own chain is trusted. | `TestHandoverStaysAcceptedWhenALaterOneArrives` |
 | While fewer than 4 members were `current`, one member's remedy decided an abandonment and its index. Its report could also mark `current` members `frozen`, and so hide a quorum. | 1 member | No answering member may contradict it within 5 s, and each member's state is its own report. The index is the median. A contradicted order is an ordinary replacement, and members that an order refuses are not heard, so a liar blocks nothing for good. | `TestContradictedRemedyAbandonsNoLog` and `TestOneMemberDoesNotChooseTheIndexOfAnAbandonment`, on forged statuses |

@@ -46,7 +46,7 @@ With `-race`, the tests named "every message", "each message" or "every write" t
 | Repair masks reused across helper sets | repair: `TestHelperNeverMasksTwoPartsAlike`, `TestHelperRefusesKeysThatAreNotSignedForTheSession`; sharing: `TestRepairMasksNeverRepeat` |
 | Key generation with 4 participants | `TestKeyGenerationWaitsForAllSevenMembers`; exchange: `TestTooFewParticipantsGetNoRecord`; sharing: `TestFalseSharesPassFourChecksumsButNotFive` |
 | A leader left live members out of refreshes | `TestLeaderThatOmitsALiveMemberIsReplaced`, `TestLeaderThatSkipsOneShardIsReplaced`, `TestLeaderThatDropsReportsIsReplacedBeforeTheMemberExpires` |
-| Identity keys never changed | `TestTheftOfOneMemberPerEpochRebuildsNoKey`, `TestLeaderThatDropsRotationsIsReplaced`; groupstate: `TestReplacedKeyCanOnlyFreezeItsSeat` |
+| Identity keys never changed | `TestTheftOfOneMemberPerEpochRebuildsNoKey`, `TestLeaderThatDropsRotationsIsReplaced`; groupstate: `TestReplacedKeyCanOnlyFenceItsSeat` |
 | A retry replaced the offered update key | `TestRetriedRefreshOffersTheSameUpdateKey`; exchange: `TestRecordOfAnEarlierAttemptStillOpens` |
 | A leader had two triples certify at different indexes | `TestCorruptLeaderCannotCertifyTwoLogs`; grouplog: `TestCorruptLeaderCertifiesAtMostOneLog` |
 | A restored member appended or voted before its restart check | `TestRestoredMemberDoesNotCompleteAStaleMajority`, `TestRestoredMemberRecoversTheEntryThatItAcknowledged`, `TestRebootedFourthMemberWaitsForAnOrderForItsPresentStart`; grouplog: `TestVoteFromAnEarlierBootElectsNobody` |
@@ -59,7 +59,7 @@ With `-race`, the tests named "every message", "each message" or "every write" t
 | Absence measured by last contact | `TestMemberThatAnswersAndNeverAppliesExpires`, `TestExpiryNeedsNoQuorum`, `TestOneWrongClockExpiresNobody`, `TestExpiredMemberAndThreeLostDisksLoseNoKey` |
 | Two absences added up, and a pause was no absence | `TestCatchUpBetweenTwoAbsencesResetsTheAbsence`, `TestPresenceWithoutAQuorumIsNoAbsence`, `TestSecondAbsenceExpiresByItself`, `TestPausedMemberExpires`, `TestExpiredMemberCannotClaimALaterIndex`; test: `TestTwoAbsencesDoNotAddUp`, `TestPresenceWithoutQuorumIsNoAbsence`, `TestPausedMemberExpiresWithoutQuorum` |
 | A group without a quorum expired nobody, and clocks expired members | `scenario/outage_test.go`; test: `TestOutageOfWholeGroupExpiresEveryMember`, `TestFourMembersBeyondTheLimitAreAllRefused` |
-| Automatic rejoin was unconditional | `TestCopiedKeyCannotRejoinBesideTheLiveMember`, `TestRejoinBehindAPartitionFreezesTheSeat`, `TestRotationByAThiefFreezesTheSeat` |
+| Automatic rejoin was unconditional | `TestCopiedKeyCannotRejoinBesideTheLiveMember`, `TestRejoinBehindAPartitionFencesTheSeat`, `TestRotationByAThiefFencesTheSeat` |
 | The restart check trusted peers' claims | `TestFalseClaimsOfOnePeerSilenceNobody`, `TestCorruptPeerCannotSeparateTheTerms` |
 | `CreateKey` trusted one reply | client: `TestCreationRejectsTheKeyOfThreeCorruptMembers` |
 

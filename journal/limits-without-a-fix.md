@@ -74,7 +74,7 @@ The copy has no witness, so 4 proven peers or all 6 answer its restart check. An
 | A fork gives a key of an earlier release twice | A tweak would change the public keys that those releases returned, and no later code runs under them. | `TestBranchesOfFormat2GiveNoKeyToTwoOwners` |
 | A restored key can have two labels | Both labels were acknowledged. Dropping or refusing one would take a funded wallet from its user. | `TestImportGivesNoKeyASecondLabel` |
 | The request ID of a change holds in one group | A group that is cut off cannot know the other's IDs. If it waited, another group's outage would block each disabling and cancellation. | `TestRequestIDOfAChangeConflictsInEveryGroup` |
-| A replaced member key freezes its seat | The thief sends the same messages as a member that returns to a stolen seat, whose proof must freeze it. | `TestReplacedMemberKeyCannotFreezeItsSeat` |
+| A replaced member key freezes its seat | The thief sends the same messages as a member that returns to a stolen seat, whose proof must freeze it. | `TestReplacedMemberKeyCannotFenceItsSeat` |
 | A corrupt member readmits an expired one | P4 lets any one peer serve a catch-up, and the others cannot tell when it did. | `TestCorruptMemberCannotReadmitAnExpiredOne` |
 | Reset clocks hide an outage | The first looks like 3 clocks that are ahead, which must not stop a quorum. The second looks like a timely catch-up from one peer. | `TestResetClocksHideNoOutage` |
 | A replace order can name an old roster | That member and 3 stolen keys look like a quorum that returns from an outage, and must be able to replace its 3 lost machines. | `TestReplaceOrderWithAnOldRosterIsNotCertifiedOnABranch` |

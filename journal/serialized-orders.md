@@ -86,7 +86,7 @@ Rows 25, 31, 39, 40, 42 and 65 keep their tests, which must pass. The others hav
 | 30, bug 3.9 | `TestOrderForAMemberOfAnUnstartedGroupDelaysNoOther`, `TestOrdersNeedOnlyTheGroupsThatTheyConcern` |
 | 32, 33 | `TestLogDecidesBetweenTwoReplacements`, `TestLogOfItsGroupDecidesAReplacement` |
 | 34, 35 | `TestConcurrentAdmissionsConverge`, `TestChecksOfAnOrderFindARunningNode` |
-| 36, 37 | `TestLogEndsATieOfAnEarlierRelease`, `TestSecondMoveOfTheRootUnitesAHandoverAndItsRival` |
+| 36, 37 | `TestLogEndsATieOfAnEarlierRelease`, `TestSecondMoveOfTheRootUnitesAHandoverAndAConflictingBody` |
 | 38 | `TestRestoredDirectoryWithAFailedOrderReachesNodesOfANewCA` |
 | bug 1.9 | `TestRecoveryOrderEndsASplitCommit` |
 

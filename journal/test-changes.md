@@ -571,7 +571,7 @@ A second model read each of these later commits. Some change tests of 6f5d503.
 | c2d24f5 | Tests in which fewer than 4 members wait pass the flag, and expect it in the remedy. `TestOneFalseStatusTurnsNoReplacementIntoAnAbandonment` checks the signed order, for 1 to 4 claims. | As strict. The interface has changed. |
 | 1e7dd04 | `TestAdoptionDestroysNoShareOfALostRefresh` required bug 5.1. Its assertions now hold while the claims are withheld, and then the key must sign. | Stricter. |
 | d73df82 | `TestLabelOfAnUnpushedGroupKeepsItsKey` uses real states, has a control, and covers request IDs and lookups. | The test was wrong: its mock has no labels, so it failed without its trigger. |
-| a0d1b2a | `TestSomeOrderUnitesAHandoverAndItsRival` also tries an order with a transfer, and requires that both sides accept no other. | Stricter. The change has no commit of its own. |
+| a0d1b2a | `TestSomeOrderUnitesAHandoverAndAConflictingBody` also tries an order with a transfer, and requires that both sides accept no other. | Stricter. The change has no commit of its own. |
 | 75aae8c | `TestThreeLaggingMembersHideNoLabel` moves from mocks to the simulator. `TestLookupCountsOnceTowardTheRateLimit` also asks nodes of another group. | Stricter. The member now confirms an unused label itself. |
 | 741ed97 | The mutation tests also send a lookup. | Stricter. They require every kind of message. |
 | 6ed859b | A call has one of two owners, or none. | Stricter. The seeds and the draws stay. |

@@ -40,14 +40,14 @@ func (o *orderTest) giveConflictingOrders() {
 	for _, id := range []string{"revoked-by-quorum", "revoked-by-one"} {
 		o.confirmCredentialOrder(id, true, func() {})
 	}
-	rival := o.restoreDirectory("cluster", "minority")
+	conflicting := o.restoreDirectory("cluster", "minority")
 	o.setStoppedNodes(o.listNodesExcept(minority))
 	for hourCount := range 4 {
-		require.False(o.t, o.giveOrder(rival, fmt.Sprintf("fleet configure --max-absence %dh", 100+hourCount), func() {}), "a minority has confirmed an order")
+		require.False(o.t, o.giveOrder(conflicting, fmt.Sprintf("fleet configure --max-absence %dh", 100+hourCount), func() {}), "a minority has confirmed an order")
 	}
 	o.setStoppedNodes(minority)
 	o.confirmCredentialOrder("revoked-by-quorum", false, func() {})
-	o.confirmCredentialOrder("added-beside-rival", true, func() {
+	o.confirmCredentialOrder("added-beside-conflict", true, func() {
 		// The copy leaves the original directory without the revocation.
 		if o.giveOrder(o.restoreDirectory("cluster", "one-operator"), "credential revoke revoked-by-one --operator-key bob.key", func() {}) {
 			o.isAuthorized["revoked-by-one"] = false
@@ -55,7 +55,7 @@ func (o *orderTest) giveConflictingOrders() {
 			delete(o.isAuthorized, "revoked-by-one")
 		}
 	})
-	o.unconfirmedDirectories = append(o.unconfirmedDirectories, rival)
+	o.unconfirmedDirectories = append(o.unconfirmedDirectories, conflicting)
 	o.followRemedies()
 	o.checkCredentials()
 }

@@ -79,14 +79,14 @@ func TestRandomOrdersUndoNothing(t *testing.T) {
 		if sourceIndexes[step%len(sourceIndexes)] > 0 {
 			source = o.restoreBackup(fmt.Sprint("restored-", step))
 		}
-		stoppedNodes, hasRival := o.selectStoppedNodes(), o.random.IntN(2) == 0
+		stoppedNodes, hasConflict := o.selectStoppedNodes(), o.random.IntN(2) == 0
 		o.giveRandomOrder(source, func() {
-			if hasRival {
+			if hasConflict {
 				// Another directory reaches only the nodes that the submission misses.
 				o.setStoppedNodes(o.listNodesExcept(stoppedNodes))
-				o.giveRandomOrder(o.restoreBackup(fmt.Sprint("rival-", step)), func() {})
+				o.giveRandomOrder(o.restoreBackup(fmt.Sprint("conflicting-", step)), func() {})
 			}
-			hasRival = false
+			hasConflict = false
 			o.setStoppedNodes(stoppedNodes)
 		})
 		if o.random.IntN(3) == 0 || step == *orderCount-1 {

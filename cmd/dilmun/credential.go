@@ -87,7 +87,7 @@ func (c *credentialRevokeCommand) revokeAlone(ctx context.Context, app *applicat
 			return errors.Join(err, surveyErr)
 		}
 		fmt.Fprintf(os.Stderr, "dilmun: warning: %v\n", conflict)
-		if revoked, acceptedCount, err = c.revokeInTopologies(ctx, sdk, key, append([]*topology.Signed{survey.Topology}, survey.Rivals...)...); err != nil {
+		if revoked, acceptedCount, err = c.revokeInTopologies(ctx, sdk, key, append([]*topology.Signed{survey.Topology}, survey.ConflictingBodies...)...); err != nil {
 			return err
 		}
 	}

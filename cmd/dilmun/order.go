@@ -47,7 +47,7 @@ func (s *operatorSession) sendOrders(ctx context.Context) (*ordering.Outcome, er
 			outcome.Receipts[node] = s.Survey.Receipts[node]
 		}
 	}
-	outcome.Rivals, outcome.RootTopology = s.Survey.Rivals, cmp.Or(outcome.RootTopology, s.Survey.RootTopology)
+	outcome.ConflictingBodies, outcome.RootTopology = s.Survey.ConflictingBodies, cmp.Or(outcome.RootTopology, s.Survey.RootTopology)
 	if err := cmp.Or(s.FollowSurvey(outcome.Survey), s.completeReplacements(), describePartialOutcome(outcome)); err != nil {
 		return outcome, err
 	}
@@ -144,7 +144,7 @@ func (fleetPushCommand) Run(ctx context.Context, session *operatorSession) error
 		return err
 	}
 	// Only a new version ends a conflict of an earlier release.
-	if len(session.Survey.Rivals) > 0 || session.HasUnknownHomeGroups() {
+	if len(session.Survey.ConflictingBodies) > 0 || session.HasUnknownHomeGroups() {
 		if err := session.PublishOrders(); err != nil {
 			return err
 		}
@@ -179,8 +179,8 @@ func (s *operatorSession) applyRootFlag(group *int) error {
 	if silent := s.Survey.ListSilentGroups(); len(silent) > 0 {
 		fmt.Fprintf(os.Stderr, "dilmun: warning: groups %v do not answer; one that has a later version than %d refuses this one, until you run `dilmun fleet move-root` again\n", silent, s.Topology.ApprovedID.Version)
 	}
-	for _, rival := range s.Survey.Rivals {
-		for _, credential := range rival.Credentials {
+	for _, conflicting := range s.Survey.ConflictingBodies {
+		for _, credential := range conflicting.Credentials {
 			if s.Topology.FindCredential(credential.ID) == nil {
 				fmt.Fprintf(os.Stderr, "dilmun: warning: the move discards credential %q, which only a conflicting topology has\n", credential.ID)
 			}

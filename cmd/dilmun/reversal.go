@@ -16,7 +16,7 @@ import (
 )
 
 // enrollFormerMachine gives the seat back to the machine that made the request, unless that is new to the seat.
-// The member key in such a request is obsolete, so an ordinary replace order would freeze the seat.
+// The member key in such a request is obsolete, so an ordinary replace order would fence the seat.
 func (s *operatorSession) enrollFormerMachine(ctx context.Context, change seatChange, isWithdrawal bool) (isFormer bool, err error) {
 	request, node := change.request, change.request.Node
 	entry, order := s.Manifest.Nodes[node], s.Topology.GetMember(node).Replacement

@@ -80,7 +80,7 @@ func TestOrdersNeedOnlyTheGroupsThatTheyConcern(t *testing.T) {
 }
 
 // Only the root has the handover when another directory moves the root.
-func TestSecondMoveOfTheRootUnitesAHandoverAndItsRival(t *testing.T) {
+func TestSecondMoveOfTheRootUnitesAHandoverAndAConflictingBody(t *testing.T) {
 	f := planFleet(t)
 	f.enrollGroup()
 	f.addGroup("add-groups")
@@ -150,7 +150,7 @@ func TestCommandsNameAConflictWithTheFormerRoot(t *testing.T) {
 }
 
 // Two directories have given 3 members and 4 members conflicting versions, as an earlier release could.
-func TestOrderUnitesThreeMembersWithARivalOfAHandover(t *testing.T) {
+func TestOrderUnitesThreeMembersWhoseBodyConflictsWithAHandover(t *testing.T) {
 	f := planFleet(t)
 	f.enrollGroup()
 	other, installations := f.copyOperatorDirectory("other"), f.killGroup(0)
@@ -170,13 +170,13 @@ func TestOrderUnitesThreeMembersWithARivalOfAHandover(t *testing.T) {
 		operators.Members[2] = topology.Operator{Name: "dave", PublicKey: roster.GetPublicKey(f.loadKey("dave.key"))}
 		return operator.SetOperators(operators)
 	})
-	rival := signOffline(other, func(operator *provision.Operator) error {
+	conflicting := signOffline(other, func(operator *provision.Operator) error {
 		return operator.UpdateSettings(topology.Settings{SpareShards: 3})
 	})
 	for number, installation := range installations {
 		config, err := node.LoadConfig(installation.ConfigPath)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(config.TopologyFile, map[bool][]byte{true: rival.Document, false: handedOver.Document}[number < 3], 0o600))
+		require.NoError(t, os.WriteFile(config.TopologyFile, map[bool][]byte{true: conflicting.Document, false: handedOver.Document}[number < 3], 0o600))
 	}
 	f.startNodes(installations)
 	f.runCommand("fleet wait --all")

@@ -29,7 +29,7 @@ func (c *statusCommand) Run(ctx context.Context, app *application, sdk *client.C
 	}
 	// No node knows of a conflict with another group.
 	if survey := <-surveys; survey.CheckConflict() != nil {
-		alert, groups := client.Alert{Name: "topology_conflict", Message: survey.CheckConflict().Error()}, survey.ListRivalGroups()
+		alert, groups := client.Alert{Name: "topology_conflict", Message: survey.CheckConflict().Error()}, survey.ListConflictingGroups()
 		for i, node := range report.Nodes {
 			if slices.Contains(groups, node.Group) {
 				report.Nodes[i].Alerts = append(node.Alerts, alert)

@@ -21,7 +21,7 @@ import (
 var (
 	allStates = []member.State{
 		member.StateCurrent, member.StateCatchingUp, member.StateUnproven, member.StateRejoining, member.StateRepairing,
-		member.StateExpired, member.StateFrozen, member.StateUnreachable, member.StateStorageFailed, StateStalled,
+		member.StateExpired, member.StateFenced, member.StateUnreachable, member.StateStorageFailed, StateStalled,
 	}
 	allAlertNames = append(slices.Clone(member.AllAlertNames), AlertStorageFailed, AlertControlPlaneStalled, AlertCertificateInvalid)
 )

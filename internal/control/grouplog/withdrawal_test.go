@@ -9,7 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-func TestMemberThatCommittedADiscardedEntryFollowsTheCertifiedRival(t *testing.T) {
+func TestMemberThatCommittedADiscardedEntryFollowsTheCertifiedOne(t *testing.T) {
 	n := newNetwork(t, seat.Full)
 	former := n.electLeader(0)
 	index, term := former.Store.GetLastIndex()+1, former.Store.header.Term
@@ -35,7 +35,7 @@ func TestMemberThatCommittedADiscardedEntryFollowsTheCertifiedRival(t *testing.T
 	require.Greater(t, n.nodes[1].Store.header.Term, term)
 	n.uptime += electionTimeout
 	leader := n.electLeader(1)
-	n.certifyEntries(leader, []byte("rival"))
+	n.certifyEntries(leader, []byte("other"))
 
 	n.live = seat.Full
 	require.Equal(t, index-1, former.Store.GetCertifiedIndex())

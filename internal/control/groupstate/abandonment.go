@@ -61,7 +61,7 @@ func (s *State) applyRecovery(next *topology.Topology) {
 	}
 	logged, group := s.getLoggedGroup(), &next.Groups[s.Scope.Group]
 	// Members may have acted on an order that this log never gets.
-	order, hasUnknownOrder := group.Recovery, group.Recovery.Serial != logged.Recovery.Serial+1 || group.Recovery.HasRival || hasNewAdoption(logged, group)
+	order, hasUnknownOrder := group.Recovery, group.Recovery.Serial != logged.Recovery.Serial+1 || group.Recovery.HasConflict || hasNewAdoption(logged, group)
 	if hasUnknownOrder {
 		order.SharedIndex = 0
 	}

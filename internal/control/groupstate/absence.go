@@ -7,7 +7,7 @@ import (
 )
 
 // The log admits and refuses nobody: package absence does. It only marks the seats that are behind,
-// and estimates which of them have expired, so that a freeze leaves a quorum.
+// and estimates which of them have expired, so that a fence leaves a quorum.
 
 // GetMaxAbsence returns the limit of the logged topology, or 0 if there is none.
 func (s *State) GetMaxAbsence() time.Duration {

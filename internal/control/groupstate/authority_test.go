@@ -74,14 +74,14 @@ func TestOnlyAQuorumRestoresARevokedCredential(t *testing.T) {
 		return signed
 	}
 	// The second document has a higher version, and lacks the first one's revocation.
-	revoked, rival := revokeCredentials("a", "client"), revokeCredentials("b", "first", "second")
+	revoked, conflicting := revokeCredentials("a", "client"), revokeCredentials("b", "first", "second")
 	f.requireCommands(groupstate.Command{Topology: revoked.Document})
-	require.ErrorContains(t, f.requireNoEffect(nil, groupstate.Command{Topology: rival.Document}), "lacks a logged order or revocation")
+	require.ErrorContains(t, f.requireNoEffect(nil, groupstate.Command{Topology: conflicting.Document}), "lacks a logged order or revocation")
 	request := f.buildKeyRequest(auth.DisableKey)
 	require.ErrorContains(t, f.State.CheckCommand(&request), "client")
 	require.ErrorContains(t, f.cloneState(t).CheckCommand(&request), "client")
 
-	omitting := groupstate.Command{Topology: f.approveChange(rival, func(*topology.Topology) {}).Document}
+	omitting := groupstate.Command{Topology: f.approveChange(conflicting, func(*topology.Topology) {}).Document}
 	f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{omitting}), [32]byte{})
 	require.ErrorContains(t, f.State.CheckCommand(&request), "client")
 	f.requireCommands(groupstate.Command{Topology: f.approveChange(revoked, func(draft *topology.Topology) {

@@ -31,7 +31,7 @@ type Command struct {
 	Request    *auth.Request `cbor:"3,keyasint,omitempty"`
 	Rotation   *Rotation     `cbor:"4,keyasint,omitempty"`
 	Rejoin     *Rejoin       `cbor:"5,keyasint,omitempty"`
-	Freeze     *Freeze       `cbor:"6,keyasint,omitempty"`
+	Fence      *Fence        `cbor:"6,keyasint,omitempty"`
 	Repaired   *Repaired     `cbor:"7,keyasint,omitempty"`
 	KeyOrigin  *KeyOrigin    `cbor:"20,keyasint,omitempty"`
 	ShareClaim *ShareClaim   `cbor:"70,keyasint,omitempty"`
@@ -154,8 +154,8 @@ func (s *State) prepareCommand(command *Command) (func(), error) {
 		return s.prepareNamePage(command.NamePage)
 	case command.Rejoin != nil:
 		return s.prepareRejoin(command.Rejoin)
-	case command.Freeze != nil:
-		return s.prepareFreeze(command.Freeze)
+	case command.Fence != nil:
+		return s.prepareFence(command.Fence)
 	case command.Repaired != nil:
 		return s.prepareRepaired(command.Repaired)
 	case command.KeyOrigin != nil:

@@ -153,11 +153,11 @@ func (f *fixture) buildRejoin(index seat.Index) groupstate.Command {
 	return groupstate.Command{Rejoin: rejoin}
 }
 
-// buildFreeze signs with the member's present key.
-func (f *fixture) buildFreeze(index seat.Index, supersedingKey roster.Key) groupstate.Command {
-	freeze := &groupstate.Freeze{Seat: index, Key: roster.GetPublicKey(f.Members[index].Key), SupersedingKey: supersedingKey}
-	freeze.Signature = f.Members[index].SignAsMember(freeze.ComputeDigest(f.State.Scope))
-	return groupstate.Command{Freeze: freeze}
+// buildFence signs with the member's present key.
+func (f *fixture) buildFence(index seat.Index, supersedingKey roster.Key) groupstate.Command {
+	fence := &groupstate.Fence{Seat: index, Key: roster.GetPublicKey(f.Members[index].Key), SupersedingKey: supersedingKey}
+	fence.Signature = f.Members[index].SignAsMember(fence.ComputeDigest(f.State.Scope))
+	return groupstate.Command{Fence: fence}
 }
 
 func (f *fixture) buildRepaired(index seat.Index) groupstate.Command {
@@ -182,7 +182,7 @@ func (f *fixture) listEntries() map[string][]byte {
 		"deletion": f.buildRequest(auth.Request{Operation: auth.ScheduleDeletion, KeyID: f.keyID, DeletionDelayMS: auth.MinDeletionDelay.Milliseconds()}),
 		"rotation": f.buildRotation(1, roster.Key{2}),
 		"rejoin":   f.buildRejoin(2),
-		"freeze":   f.buildFreeze(3, f.State.Roster.Keys[3]),
+		"freeze":   f.buildFence(3, f.State.Roster.Keys[3]),
 		"repaired": f.buildRepaired(4),
 	} {
 		entries[name] = groupstate.EncodeEntry(nil, []groupstate.Command{command})

@@ -51,7 +51,7 @@ type Rejoin struct {
 }
 
 // ComputeDigest returns the value to sign. previousNonce is the seat's RejoinNonce. Without it,
-// a leader could obtain a command for a future incarnation, and freeze the seat with it after the rejoin.
+// a leader could obtain a command for a future incarnation, and fence the seat with it after the rejoin.
 func (r *Rejoin) ComputeDigest(scope roster.Scope, previousNonce [16]byte) [32]byte {
 	if previousNonce == [16]byte{} {
 		return codec.ComputeDigest("rejoin", scope, r.Seat, r.Incarnation, r.Nonce)
@@ -59,9 +59,9 @@ func (r *Rejoin) ComputeDigest(scope roster.Scope, previousNonce [16]byte) [32]b
 	return codec.ComputeDigest("rejoin", scope, r.Seat, r.Incarnation, r.Nonce, previousNonce)
 }
 
-// Freeze reports that two machines use one seat. Key signs it. It is either the
+// Fence reports that two machines use one seat. Key signs it. It is either the
 // current key, and equal to SupersedingKey, or one that SupersedingKey replaced.
-type Freeze struct {
+type Fence struct {
 	_                   struct{} `cbor:",toarray"`
 	Seat                seat.Index
 	Key, SupersedingKey roster.Key
@@ -69,7 +69,7 @@ type Freeze struct {
 }
 
 // ComputeDigest returns the value to sign.
-func (f *Freeze) ComputeDigest(scope roster.Scope) [32]byte {
+func (f *Fence) ComputeDigest(scope roster.Scope) [32]byte {
 	return codec.ComputeDigest("freeze", scope, f.Seat, f.Key, f.SupersedingKey)
 }
 
@@ -156,7 +156,7 @@ func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
 	}
 	member := &s.Seats[rejoin.Seat]
 	// Wrong clocks can set IsExpired. The leader and the members that serve the snapshot measure the absence themselves.
-	if member.IsFrozen {
+	if member.IsFenced {
 		return nil, fmt.Errorf("rejoin: seat %d is frozen", rejoin.Seat)
 	}
 	if rejoin.Incarnation != member.Incarnation || rejoin.Nonce == member.RejoinNonce {
@@ -175,21 +175,21 @@ func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
 	}, nil
 }
 
-func (s *State) prepareFreeze(freeze *Freeze) (func(), error) {
-	if !freeze.Seat.IsValid() || !freeze.Key.Verify(freeze.ComputeDigest(s.Scope), freeze.Signature) {
-		return nil, errors.New("freeze: invalid seat or signature")
+func (s *State) prepareFence(fence *Fence) (func(), error) {
+	if !fence.Seat.IsValid() || !fence.Key.Verify(fence.ComputeDigest(s.Scope), fence.Signature) {
+		return nil, errors.New("fence: invalid seat or signature")
 	}
-	member, current := &s.Seats[freeze.Seat], s.Roster.Keys[freeze.Seat]
+	member, current := &s.Seats[fence.Seat], s.Roster.Keys[fence.Seat]
 	findRetired := func(key roster.Key) int {
 		return slices.IndexFunc(member.RetiredKeys, func(retired RetiredKey) bool { return retired.Key == key })
 	}
-	signerIndex := findRetired(freeze.Key)
-	isProven := freeze.SupersedingKey == current && (freeze.Key == current || signerIndex >= 0) ||
-		signerIndex >= 0 && findRetired(freeze.SupersedingKey) > signerIndex
-	if !isProven || member.IsFrozen || !s.canExclude() {
-		return nil, fmt.Errorf("freeze: no new conflict is proven for seat %d, or only a quorum remains", freeze.Seat)
+	signerIndex := findRetired(fence.Key)
+	isProven := fence.SupersedingKey == current && (fence.Key == current || signerIndex >= 0) ||
+		signerIndex >= 0 && findRetired(fence.SupersedingKey) > signerIndex
+	if !isProven || member.IsFenced || !s.canExclude() {
+		return nil, fmt.Errorf("fence: no new conflict is proven for seat %d, or only a quorum remains", fence.Seat)
 	}
-	return func() { member.IsFrozen = true }, nil
+	return func() { member.IsFenced = true }, nil
 }
 
 func (s *State) prepareRepaired(repaired *Repaired) (func(), error) {

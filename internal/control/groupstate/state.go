@@ -31,7 +31,7 @@ type Seat struct {
 	// IsVacant is true from a replace order until the new machine has rejoined.
 	IsVacant  bool `cbor:"3,keyasint"`
 	IsExpired bool `cbor:"4,keyasint"`
-	IsFrozen  bool `cbor:"5,keyasint"`
+	IsFenced  bool `cbor:"5,keyasint"`
 	// ReadmitSerial is the last readmit order in effect.
 	ReadmitSerial uint64 `cbor:"6,keyasint"`
 	// SettledIndex is the index through which the member needs no entry from its peers.
@@ -275,7 +275,7 @@ func (s *State) GetTopologyVersion() uint64 {
 }
 
 // GetCompactionIndex returns the index through which no member needs the log.
-// An expired or frozen seat still counts: dropping its updates would make it a lost disk.
+// An expired or fenced seat still counts: dropping its updates would make it a lost disk.
 func (s *State) GetCompactionIndex() uint64 {
 	index := s.Index
 	for _, member := range s.Seats {
@@ -289,10 +289,10 @@ func (s *State) GetCompactionIndex() uint64 {
 // needsRecords is false for a vacant seat, unless its replacement skipped the share check.
 func (m *Seat) needsRecords() bool { return !m.IsVacant || m.SettledIndex > 0 }
 
-// canExclude reports whether a quorum remains if one more seat is expired or frozen.
+// canExclude reports whether a quorum remains if one more seat is expired or fenced.
 func (s *State) canExclude() bool {
 	admitted := seat.Full.Filter(func(i seat.Index) bool {
-		return !s.Seats[i].IsExpired && !s.Seats[i].IsFrozen && !s.Seats[i].IsVacant
+		return !s.Seats[i].IsExpired && !s.Seats[i].IsFenced && !s.Seats[i].IsVacant
 	})
 	return admitted.GetSize() > seat.Threshold
 }

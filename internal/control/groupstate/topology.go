@@ -70,15 +70,15 @@ func (s *State) AdmitTopology(offered *topology.Signed) (*topology.Signed, error
 	return open.Admit(logged, open, s.Authority)
 }
 
-// ApplyTopologyDecisions returns a member's document with all that the log has, and without the orders that it refuses. With discardsRival,
+// ApplyTopologyDecisions returns a member's document with all that the log has, and without the orders that it refuses. With discardsConflictingBody,
 // the logged body replaces one that cannot succeed it. A revocation or a lost machine always stays: an operator may have been told that the member refuses it.
-func (s *State) ApplyTopologyDecisions(own *topology.Signed, discardsRival bool) (*topology.Signed, error) {
+func (s *State) ApplyTopologyDecisions(own *topology.Signed, discardsConflictingBody bool) (*topology.Signed, error) {
 	logged, result := s.GetLoggedTopology(), own
 	if logged == nil {
 		return own, nil
 	}
 	kept, err := own.FilterOrders(func(order *topology.SignedOrder) bool { return order.Kind == topology.OrderAdmission && order.Lost })
-	if err == nil && (logged.Succeeds(own) || discardsRival && s.CheckTopologyBody(own) != nil) {
+	if err == nil && (logged.Succeeds(own) || discardsConflictingBody && s.CheckTopologyBody(own) != nil) {
 		result, err = logged.Admit(nil, own, s.Authority)
 	}
 	if err == nil {

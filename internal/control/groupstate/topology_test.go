@@ -32,20 +32,20 @@ func (f *fixture) orderReplacement(base *topology.Signed, order topology.Replace
 func TestConsentAppliesOnlyInAnEntryOfTheCurrentFormat(t *testing.T) {
 	f := newFixture(t, testScope)
 	base := f.logOperators()
-	handedOver, rival := f.approveChange(base, renameOperator), f.approveChange(base, func(*topology.Topology) {})
-	f.requireCommands(groupstate.Command{Topology: rival.Document})
+	handedOver, conflicting := f.approveChange(base, renameOperator), f.approveChange(base, func(*topology.Topology) {})
+	f.requireCommands(groupstate.Command{Topology: conflicting.Document})
 	draft := handedOver.DraftSuccessor()
-	draft.StartTerm(0, rival)
+	draft.StartTerm(0, conflicting)
 	review, err := new(topology.NewProposal(base.GetRootKey(), handedOver, draft)).Verify()
 	require.NoError(t, err)
 	approvals := ordertest.CollectApprovals(review, f.listOperatorKeys()...)
 	united, err := review.Complete(approvals)
 	require.NoError(t, err)
 	require.Error(t, f.requireNoEffect(nil, groupstate.Command{Topology: united.Document}))
-	united, err = united.AddConsents(approvals, rival)
+	united, err = united.AddConsents(approvals, conflicting)
 	require.NoError(t, err)
 
-	for index, expected := range []*topology.Signed{rival, united} {
+	for index, expected := range []*topology.Signed{conflicting, united} {
 		f.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 4 + index, Commands: []groupstate.Command{{Topology: united.Document}}}), [32]byte{})
 		require.Equal(t, expected.Version, f.State.GetTopologyVersion())
 		require.Equal(t, expected.Authority, f.State.Roster.Authority)

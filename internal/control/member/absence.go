@@ -170,7 +170,7 @@ func (m *Member) receiveReceipts(subject seat.Index) {
 // isWitness reports whether the holder of a seat's member key may give evidence of other seats.
 // It need not be admitted: members that have run without a quorum have only each other.
 func (m *Member) isWitness(index seat.Index) bool {
-	return !m.topology.getOrders(index).Lost && !m.authority.isBeingReplaced(index) && !m.state.Seats[index].IsFrozen
+	return !m.topology.getOrders(index).Lost && !m.authority.isBeingReplaced(index) && !m.state.Seats[index].IsFenced
 }
 
 // getReportedIndex returns the index through which the log shows that a seat holds its ticks.

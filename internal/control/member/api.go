@@ -115,8 +115,8 @@ const (
 	StateRepairing State = "repairing"
 	// StateExpired was absent for longer than the limit and needs an operator order.
 	StateExpired State = "expired"
-	// StateFrozen had its member key used by two machines and needs to be replaced.
-	StateFrozen State = "frozen"
+	// StateFenced had its member key used by two machines and needs to be replaced. Its public name is "frozen".
+	StateFenced State = "frozen"
 	// StateUnreachable has sent no recent heartbeat, or is refused by a member that has yet to catch up.
 	StateUnreachable State = "unreachable"
 	// StateStorageFailed had a storage error, and must reopen its stores.

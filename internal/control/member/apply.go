@@ -42,19 +42,19 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 	if record := effects.Record; record != nil {
 		subject := record.Plan.Subject
 		isApplyImminent := m.config.Ring.IsServing() && !m.fetcher.IsFetchingBacklog(m.getUptime())
-		m.vault.ObserveRecord(subject.Shard, isApplyImminent)
+		m.shareStore.ObserveRecord(subject.Shard, isApplyImminent)
 		if subject.IsKeygen() {
 			m.counters.GeneratedKeys += uint64(subject.SlotCount)
 			m.participant.ObserveGeneration(record)
 		} else {
 			m.supervisor.ObserveRefresh(m.state, &record.Plan, m.getSeatsRunningAt(m.state.Shards[subject.Shard].RefreshedAtMS), m.getCurrentSeats(), m.getUptime())
-			m.hasNewHold = isApplyImminent && m.vault.HoldShard(subject.Shard, m.getUptime()+maxSwitchDelay) || m.hasNewHold
+			m.hasNewHold = isApplyImminent && m.shareStore.HoldShard(subject.Shard, m.getUptime()+maxSwitchDelay) || m.hasNewHold
 			m.counters.RefreshedKeys += uint64(subject.SlotCount)
 		}
 	}
 	for _, number := range effects.ClaimedShards {
 		m.config.Logger.Warn("continuing with the later shares of 4 members", "shard", number, "epoch", m.state.Shards[number].Epoch)
-		m.vault.ObserveRecord(number, false)
+		m.shareStore.ObserveRecord(number, false)
 	}
 	if effects.HasTick {
 		m.groupClock.ObserveTick(m.getUptime())

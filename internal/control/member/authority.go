@@ -57,8 +57,8 @@ func (a *authority) getExclusion(index seat.Index) State {
 	switch {
 	case a.isBeingReplaced(index):
 		return ""
-	case a.state.Seats[index].IsFrozen:
-		return StateFrozen
+	case a.state.Seats[index].IsFenced:
+		return StateFenced
 	case a.absences.IsAdmitted(index):
 		return ""
 	case a.absences.IsExpired(index):

@@ -48,7 +48,7 @@ func TestAuthorityRefusesPeersByOrderLogAndAbsence(t *testing.T) {
 	missEntry := func(f *fixture) { f.advanceTime(topology.DefaultMaxAbsence) }
 	waitLonger := func(f *fixture) { f.advanceTime(f.topology.Settings.GetTickPeriod() + time.Millisecond) }
 	readmit := func(f *fixture) { f.absences.AddOrder(testPeer, 1) }
-	freeze := func(f *fixture) { f.state.Seats[testPeer].IsFrozen = true }
+	fence := func(f *fixture) { f.state.Seats[testPeer].IsFenced = true }
 	type changes []func(*fixture)
 	for name, test := range map[string]struct {
 		changes      changes
@@ -60,7 +60,7 @@ func TestAuthorityRefusesPeersByOrderLogAndAbsence(t *testing.T) {
 		"absent for longer":     {changes: changes{missEntry, waitLonger}, expected: StateExpired},
 		"readmitted":            {changes: changes{missEntry, waitLonger, readmit}, isAuthorized: true},
 		"caught up":             {changes: changes{missEntry, func(f *fixture) { f.absences.AddContact(testPeer, 0, 0) }, waitLonger}, isAuthorized: true},
-		"frozen and readmitted": {changes: changes{freeze, readmit}, expected: StateFrozen},
+		"frozen and readmitted": {changes: changes{fence, readmit}, expected: StateFenced},
 		"declared lost":         {changes: changes{func(f *fixture) { f.topology.getOrders(testPeer).Lost = true }}},
 	} {
 		t.Run(name, func(t *testing.T) {

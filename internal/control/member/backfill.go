@@ -38,7 +38,7 @@ func (m *Member) advanceBackfill() {
 	}
 	if sources == 0 && m.store.GetBaseIndex() < m.retriedBaseIndex {
 		m.retriedBaseIndex = m.store.GetBaseIndex()
-		if m.vault.RetryMissingShards() {
+		if m.shareStore.RetryMissingShards() {
 			m.settledIndex = 0 // It would acknowledge those shards, which no longer count as missing.
 		}
 	}

@@ -90,8 +90,8 @@ func (m *Member) advanceEpochSwitches() error {
 			return err
 		}
 	}
-	if m.vault.CountHeldShards() > 0 {
-		m.vault.ReleaseShards(m.selectSwitchIndex(now-m.holdCheckedAt), now)
+	if m.shareStore.CountHeldShards() > 0 {
+		m.shareStore.ReleaseShards(m.selectSwitchIndex(now-m.holdCheckedAt), now)
 		m.holdCheckedAt = now
 	}
 	return nil

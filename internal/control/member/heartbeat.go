@@ -70,7 +70,7 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 		common.IsIntact, common.IsVoting = true, m.log.IsVoting() && m.authority.absences.IsAdmitted(m.config.Seat)
 		common.Certified = m.store.GetAnchor(m.store.GetCertifiedIndex())
 		common.BaseIndex, common.RosterID = m.store.GetBaseIndex(), getRosterID(m.state)
-		common.SettledIndex, common.Missing = m.settledIndex, m.vault.ListMissing()
+		common.SettledIndex, common.Missing = m.settledIndex, m.shareStore.ListMissing()
 		common.MissingEndorsements, common.IsWithinReserve = m.endorsements.missing, m.isWithinReserve
 		common.NeedsSnapshot = m.snapshots.schedule.NeedsPoint(m.getUptime())
 		common.Connectivity, common.Live = m.getConnectivity(m.config.Seat), m.getSeatsToHeal()

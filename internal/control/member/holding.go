@@ -61,12 +61,12 @@ func (m *Member) Suspend() {
 // answerHoldingQuery follows a complete read of the files.
 func (m *Member) answerHoldingQuery(from seat.Index, query *HoldingQuery) {
 	certified := query.Holdings.Certified
-	if m.config.HasDiscardedFiles || m.getRefusal() != "" || !m.hasAllShards(m.config.Seat) || !m.vault.IsSettled() ||
+	if m.config.HasDiscardedFiles || m.getRefusal() != "" || !m.hasAllShards(m.config.Seat) || !m.shareStore.IsSettled() ||
 		!m.IsProven() || m.settledIndex < certified.Index || m.log.ContradictsHash(certified.Index, certified.Hash) {
 		return
 	}
 	for number, epoch := range query.Holdings.Epochs {
-		if shard := m.state.GetShard(number); shard == nil || shard.Epoch < epoch || m.vault.IsMissing(number) {
+		if shard := m.state.GetShard(number); shard == nil || shard.Epoch < epoch || m.shareStore.IsMissing(number) {
 			return
 		}
 	}

@@ -78,13 +78,13 @@ func (h host) SignAsMember(digest [32]byte) []byte { return h.m.signAsMember(dig
 func (h host) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error) {
 	// Until then, the log may still get the record of the shard file.
 	if subject.IsKeygen() && h.m.IsProven() && !h.m.hasUnloggedRecovery() && h.m.state.CheckSubject(subject) == nil {
-		h.m.vault.ArchiveUnknownShard()
+		h.m.shareStore.ArchiveUnknownShard()
 	}
-	return h.m.vault.OfferUpdateKey(subject)
+	return h.m.shareStore.OfferUpdateKey(subject)
 }
 
 func (h host) LoadShard(subject groupstate.Subject) (*shardstore.Shard, error) {
-	return h.m.vault.LoadShard(subject)
+	return h.m.shareStore.LoadShard(subject)
 }
 
 func (h host) SendLogMessage(to seat.Index, message *grouplog.Message) {

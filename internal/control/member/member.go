@@ -26,10 +26,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/control/requests"
+	"github.com/dilmun-keyvault/dilmun/internal/control/sharestore"
 	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/supervision"
-	"github.com/dilmun-keyvault/dilmun/internal/control/vault"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -95,14 +95,14 @@ type Member struct {
 // replica is the part of a member that exists only while its disk is intact.
 type replica struct {
 	// state is applier.State.
-	state   *groupstate.State
-	applier *migration.Applier
-	log     *grouplog.Log
-	vault   *vault.Vault
+	state      *groupstate.State
+	applier    *migration.Applier
+	log        *grouplog.Log
+	shareStore *sharestore.Store
 	// settledIndex is the index through which every applicable record is durably
 	// applied. It is an acknowledgement, so it stays 0 until the member is proven.
 	settledIndex uint64
-	// retriedBaseIndex is the lowest base index of the log in which the vault has looked for records.
+	// retriedBaseIndex is the lowest base index of the log in which the share store has looked for records.
 	retriedBaseIndex uint64
 	// isCompletingRejoin is true from the installation of a snapshot until the retained log is complete.
 	isCompletingRejoin bool
@@ -110,7 +110,7 @@ type replica struct {
 	sourcesNeededAt time.Duration
 	// isWithinReserve is the last result of measureFreeSpace.
 	isWithinReserve bool
-	// hasNewHold is true until the peers have been told of the last record that the vault holds.
+	// hasNewHold is true until the peers have been told of the last record that the share store holds.
 	hasNewHold bool
 	// holdCheckedAt is the uptime of the last advanceEpochSwitches with a held shard.
 	holdCheckedAt time.Duration
@@ -206,7 +206,7 @@ func (m *Member) startReplica(loaded *snapshot.Loaded) {
 		Scope: m.scope, Seat: m.config.Seat, Roster: state.Roster, KeyRecoveries: m.topology.getKeyRecoveries(), Store: m.store,
 		Host: host{m}, Jitter: m.jitter, Logger: m.config.Logger,
 	})
-	m.vault = vault.Open(vault.Config{
+	m.shareStore = sharestore.Open(sharestore.Config{
 		Seat: m.config.Seat, State: state, Log: m.store, Shards: m.config.Shards, Ring: m.config.Ring, Logger: m.config.Logger,
 	})
 	m.fetcher.ResetProgress()
@@ -231,8 +231,8 @@ func (m *Member) stopReplica() {
 	m.restartCheck.Close()
 	m.participant.Erase()
 	m.repairs.erase()
-	m.vault.Close()
-	m.counters.AppliedEpochs += m.vault.AppliedEpochs
+	m.shareStore.Close()
+	m.counters.AppliedEpochs += m.shareStore.AppliedEpochs
 	m.replica, m.authority.state, m.authority.absences = nil, nil, nil
 }
 
@@ -265,7 +265,7 @@ func (m *Member) isDue(dueAt *time.Duration, interval time.Duration) bool {
 // IsIdle reports whether the next Tick may wait for IdleTickInterval. Timer wake-ups
 // are most of an idle node's CPU time.
 func (m *Member) IsIdle() bool {
-	return m.replica != nil && m.log.IsIdle() && m.describeLogs().GetPeersAhead() == 0 && m.hasAllShards(m.config.Seat) && m.vault.CountHeldShards() == 0 &&
+	return m.replica != nil && m.log.IsIdle() && m.describeLogs().GetPeersAhead() == 0 && m.hasAllShards(m.config.Seat) && m.shareStore.CountHeldShards() == 0 &&
 		!m.keys.IsRotating() && !m.scrubber.isRequested() && !m.hasShareQuery() && !m.state.NeedsNewMemberKey(m.config.Seat) &&
 		m.requests.IsEmpty() && (m.leadership == nil || len(m.leadership.drivers) == 0 && !m.leadership.collector.IsRunning())
 }
@@ -337,7 +337,7 @@ func (m *Member) Flush() (hasMore bool, err error) {
 		return false, err
 	}
 	if !m.fetcher.IsFetchingBacklog(m.getUptime()) {
-		m.vault.ApplyNextShard()
+		m.shareStore.ApplyNextShard()
 	}
 	m.advanceRepair()
 	// Everything below may acknowledge the shares that were just stored.
@@ -346,7 +346,7 @@ func (m *Member) Flush() (hasMore bool, err error) {
 	}
 	m.advanceShareSurvey()
 	m.advanceRestartCheck()
-	settledIndex, isSettled := m.vault.GetSettledIndex()
+	settledIndex, isSettled := m.shareStore.GetSettledIndex()
 	if m.IsProven() && m.settledIndex < settledIndex {
 		m.settledIndex = settledIndex
 		m.sendHeartbeats()

@@ -35,7 +35,7 @@ type Message struct {
 	Heartbeat        *Heartbeat               `cbor:"3,keyasint,omitempty"`
 	Topology         []byte                   `cbor:"4,keyasint,omitempty"`
 	Page             *grouplog.Page           `cbor:"5,keyasint,omitempty"`
-	Freeze           *groupstate.Freeze       `cbor:"6,keyasint,omitempty"`
+	Fence            *groupstate.Fence        `cbor:"6,keyasint,omitempty"`
 	SnapshotOffer    *rejoin.Offer            `cbor:"7,keyasint,omitempty"`
 	TransferResponse *rejoin.TransferResponse `cbor:"8,keyasint,omitempty"`
 	HoldingQuery     *HoldingQuery            `cbor:"190,keyasint,omitempty"`
@@ -144,8 +144,8 @@ func (m *Member) Receive(envelope Envelope) {
 		m.rejectMessage(from, m.backfill.ReceiveResponse(from, message.TransferResponse, m.getUptime()))
 	case message.HoldingQuery != nil:
 		m.scrubber.queueQuery(from, message.HoldingQuery)
-	case message.Freeze != nil:
-		m.queueCommand(from, &groupstate.Command{Freeze: message.Freeze})
+	case message.Fence != nil:
+		m.queueCommand(from, &groupstate.Command{Fence: message.Fence})
 	case !m.hasMergedTopologyOf(from, &message):
 	case m.authority.isAuthorized(from, envelope.ProvenKeys):
 		m.dispatchAuthorized(from, &message)

@@ -12,7 +12,7 @@ import (
 func (m *Member) filterHolders(seats seat.Set, shard uint32) seat.Set {
 	return seats.Filter(func(i seat.Index) bool {
 		if i == m.config.Seat {
-			return !m.vault.IsMissing(shard)
+			return !m.shareStore.IsMissing(shard)
 		}
 		_, isMissing := slices.BinarySearch(m.peers.rows[i].Missing, shard)
 		return !isMissing
@@ -21,14 +21,14 @@ func (m *Member) filterHolders(seats seat.Set, shard uint32) seat.Set {
 
 // listNeededShards returns the missing shards of this member that are not lost.
 func (m *Member) listNeededShards() []uint32 {
-	return slices.DeleteFunc(m.vault.ListMissing(), m.state.IsShardLost)
+	return slices.DeleteFunc(m.shareStore.ListMissing(), m.state.IsShardLost)
 }
 
 // hasAllShards reports whether a member lacks only lost shards.
 func (m *Member) hasAllShards(index seat.Index) bool {
 	missing := m.peers.rows[index].Missing
 	if index == m.config.Seat {
-		missing = m.vault.ListMissing()
+		missing = m.shareStore.ListMissing()
 	}
 	return !slices.ContainsFunc(missing, func(number uint32) bool { return !m.state.IsShardLost(number) })
 }

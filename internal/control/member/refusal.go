@@ -19,7 +19,7 @@ func (m *Member) getRefusal() State {
 			return exclusion
 		}
 		if m.supersession.hasOtherIncarnation || !m.keys.HasKey(m.authority.getAuthorizedKey(self)) {
-			return StateFrozen
+			return StateFenced
 		}
 	}
 	var refusal State
@@ -29,10 +29,10 @@ func (m *Member) getRefusal() State {
 		case !p.IsIntact:
 		// An abandoned branch lacks the member keys of this one.
 		case m.replica != nil && m.state.Abandonment.Awaited.Has(i) && m.claimsOtherBranch(i):
-		case m.authority.isExpiredBy(i), p.Certified.Index > certifiedIndex && p.ReceiverState == StateFrozen:
+		case m.authority.isExpiredBy(i), p.Certified.Index > certifiedIndex && p.ReceiverState == StateFenced:
 			refusal = p.ReceiverState
 		case p.Certified.Index > certifiedIndex && m.replica != nil && !m.keys.HasKey(p.ReceiverKey):
-			refusal = StateFrozen
+			refusal = StateFenced
 		default:
 			acceptingCount++
 		}

@@ -95,7 +95,7 @@ func (m *Member) completeInstallation(index uint64) {
 
 // sendRejoinCommands addresses every peer: the leader is unknown, and the others repeat their offers.
 func (m *Member) sendRejoinCommands() {
-	// A proven member would take this rejoin for that of a second machine, and freeze the seat.
+	// A proven member would take this rejoin for that of a second machine, and fence the seat.
 	m.store.RecordError(m.config.Witness.StoreTag(0))
 	for i := range m.peers.getReachable().All() {
 		p := &m.peers.rows[i]

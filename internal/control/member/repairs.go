@@ -36,7 +36,7 @@ func (m *Member) advanceRepair() {
 	}
 	m.sendShareClaims()
 	if m.isDue(&r.registerAt, deadline.ResendInterval) {
-		unregistered := m.vault.ListUnregistered()
+		unregistered := m.shareStore.ListUnregistered()
 		for _, number := range unregistered[:min(len(unregistered), maxRegistrationCount)] {
 			m.registerRepair(number)
 		}
@@ -46,7 +46,7 @@ func (m *Member) advanceRepair() {
 // startRepair picks shard and helpers at random, so that neither one bad shard
 // nor one bad helper blocks the others.
 func (m *Member) startRepair() {
-	missing := m.vault.ListMissing()
+	missing := m.shareStore.ListMissing()
 	if len(missing) == 0 {
 		return
 	}
@@ -82,10 +82,10 @@ func (m *Member) finishRepair(result *repair.Result) {
 		return
 	}
 	defer result.Secrets.Erase()
-	m.vault.ReplaceShard(result.Shard, result.Secrets)
+	m.shareStore.ReplaceShard(result.Shard, result.Secrets)
 	m.counters.RepairedShards++
 	// Each entry costs all members 3 syncs, so the shards of a long repair share one per deadline.ResendInterval.
-	if !m.vault.HasMissing() {
+	if !m.shareStore.HasMissing() {
 		m.repairs.registerAt = 0
 	}
 }
@@ -93,7 +93,7 @@ func (m *Member) finishRepair(result *repair.Result) {
 func (m *Member) registerRepair(number uint32) {
 	shard := m.state.Shards[number]
 	repaired := &groupstate.Repaired{
-		Seat: m.config.Seat, Shard: number, Epoch: shard.Epoch, Revision: shard.Revision, UpdateKey: m.vault.GetUpdateKey(number),
+		Seat: m.config.Seat, Shard: number, Epoch: shard.Epoch, Revision: shard.Revision, UpdateKey: m.shareStore.GetUpdateKey(number),
 	}
 	repaired.Signature = m.signAsMember(repaired.ComputeDigest(m.scope))
 	m.sendCommand(&groupstate.Command{Repaired: repaired})

@@ -73,7 +73,7 @@ func (m *Member) findNeededFormerMachines() (seats seat.Set) {
 		seats = replaced &^ m.getUnreturnedSeats()
 	}
 	// A replaced machine never learns that the group has applied its replacement.
-	if own := m.config.Seat; m.getRefusal() == StateFrozen && m.topology.getOrders(own).Replacement.Serial > m.state.Roster.Serials[own] &&
+	if own := m.config.Seat; m.getRefusal() == StateFenced && m.topology.getOrders(own).Replacement.Serial > m.state.Roster.Serials[own] &&
 		m.peers.getWithLog().Filter(func(i seat.Index) bool { return m.peers.rows[i].State == StateCurrent }).GetSize() < seat.Threshold {
 		seats = seats.With(own)
 	}

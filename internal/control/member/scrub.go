@@ -125,7 +125,7 @@ func (m *Member) startScrubStep() {
 	}
 	s.step, step.isLast = step, s.nextShard >= shardCount
 	m.store.RecordError(cmp.Or(m.store.CheckLinked(), keys.CheckLinked()))
-	current := slices.DeleteFunc(slices.Clone(step.numbers), func(number uint32) bool { return !m.vault.IsCurrent(number) })
+	current := slices.DeleteFunc(slices.Clone(step.numbers), func(number uint32) bool { return !m.shareStore.IsCurrent(number) })
 	m.config.StartCheck(func() {
 		step.isIntact = keys.AreRecordsIntact(step.numbers) && !slices.ContainsFunc(current, func(number uint32) bool { return !shards.IsFileIntact(number) })
 		step.isDone.Store(true)
@@ -142,7 +142,7 @@ func (m *Member) finishScrubStep() {
 	if !step.isIntact {
 		m.store.RecordError(m.config.Keystore.ScrubRecords(step.numbers))
 		for _, number := range step.numbers {
-			m.vault.ScrubShard(number)
+			m.shareStore.ScrubShard(number)
 		}
 	}
 	if s.isRequested() && step.isLast && s.nextShard >= len(m.state.Shards) && !m.snapshots.keeper.IsScrubRequested() {
@@ -153,7 +153,7 @@ func (m *Member) finishScrubStep() {
 func (m *Member) completeRequestedScrub() {
 	s := &m.scrubber
 	if s.isReportDue() {
-		s.report = &ScrubReport{Request: *s.request, BootID: m.bootID, SettledIndex: m.settledIndex, Missing: m.vault.ListMissing()}
+		s.report = &ScrubReport{Request: *s.request, BootID: m.bootID, SettledIndex: m.settledIndex, Missing: m.shareStore.ListMissing()}
 		m.sendMessage(s.requester, &Message{ScrubReport: s.report})
 	}
 	for from := range seat.Full.All() {

@@ -22,18 +22,18 @@ type shareClaims struct {
 func (m *Member) sendShareClaims() {
 	c := &m.repairs.claims
 	// A rotation voids the claims, and 4 of them must be logged before the next.
-	if !m.vault.HasMissing() || !m.IsProven() || !m.isDue(&c.sendAt, deadline.ResendInterval) && c.rosterVersion == m.state.Roster.Version {
+	if !m.shareStore.HasMissing() || !m.IsProven() || !m.isDue(&c.sendAt, deadline.ResendInterval) && c.rosterVersion == m.state.Roster.Version {
 		return
 	}
 	c.rosterVersion = m.state.Roster.Version
 	peers, claimCount := m.authority.getIntactPeers(), 0
-	for _, number := range m.vault.ListMissing() {
-		if claimCount == maxShareClaimCount || !m.vault.HasLaterFile(number) || m.state.HasShareClaim(m.config.Seat, number) ||
+	for _, number := range m.shareStore.ListMissing() {
+		if claimCount == maxShareClaimCount || !m.shareStore.HasLaterFile(number) || m.state.HasShareClaim(m.config.Seat, number) ||
 			(peers&^m.filterHolders(peers, number)).GetSize() < seat.Threshold-1 || m.repairs.pipeline.IsRunning(number) {
 			continue
 		}
 		claimCount++
-		if claim := m.vault.BuildShareClaim(number); claim != nil {
+		if claim := m.shareStore.BuildShareClaim(number); claim != nil {
 			if c.subjects == nil {
 				c.subjects = map[uint32]groupstate.Subject{}
 			}

@@ -52,8 +52,8 @@ func (m *Member) answerShareQueries() {
 
 // loadShardFile first rewrites a lost file of a current shard from memory.
 func (m *Member) loadShardFile(number uint32) (*shardstore.Shard, error) {
-	if m.replica != nil && m.vault.IsCurrent(number) {
-		return m.vault.ReadShard(number)
+	if m.replica != nil && m.shareStore.IsCurrent(number) {
+		return m.shareStore.ReadShard(number)
 	}
 	return m.config.Shards.Load(number)
 }
@@ -69,7 +69,7 @@ func (m *Member) receiveShareMessage(from seat.Index, message *Message) {
 // needsShareSurvey holds whenever a recovery order could name this member. Neither a catch-up nor a start that ends in time causes a survey.
 func (m *Member) needsShareSurvey() bool {
 	now, voters := m.getUptime(), m.getLiveSeats()&^m.getUnreturnedSeats()&^m.getForkedPeers()
-	isCatchingUp := m.state.Index < m.store.GetCertifiedIndex() || !m.vault.IsSettled() || m.fetcher.IsFetchingBacklog(now)
+	isCatchingUp := m.state.Index < m.store.GetCertifiedIndex() || !m.shareStore.IsSettled() || m.fetcher.IsFetchingBacklog(now)
 	return (!m.log.IsVoting() || voters.GetSize() < seat.Threshold || m.isLogHalted()) && !isCatchingUp && (now-m.openedAt >= reachableTimeout/2 || m.hasUnloggedRecovery())
 }
 
@@ -99,12 +99,12 @@ func (m *Member) advanceShareSurvey() {
 	}
 	tail, last := m.selectTail()
 	if log := (surveyedLog{baseIndex: m.store.GetBaseIndex(), certifiedIndex: m.state.Index, last: last}); m.survey == nil || m.survey.log != log {
-		m.survey = &shareSurvey{Survey: sharesurvey.Start(m.vault, tail, m.nextShareNonce), log: log}
+		m.survey = &shareSurvey{Survey: sharesurvey.Start(m.shareStore, tail, m.nextShareNonce), log: log}
 	}
 	for i := range seat.Full.All() {
 		var version sharesurvey.FileVersion
 		if p := &m.peers.rows[i]; i == m.config.Seat {
-			version = sharesurvey.FileVersion{BootID: m.bootID, MissingCount: len(m.vault.ListMissing()), IsSettled: true}
+			version = sharesurvey.FileVersion{BootID: m.bootID, MissingCount: len(m.shareStore.ListMissing()), IsSettled: true}
 		} else if m.peers.isReachable(i) {
 			version = sharesurvey.FileVersion{BootID: p.BootID, MissingCount: len(p.Missing), IsSettled: p.PendingUpdates == 0}
 		}

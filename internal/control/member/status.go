@@ -58,15 +58,15 @@ func (m *Member) buildStatus() Status {
 	status.SpareEd25519Keys, status.SpareSecp256k1Keys = m.state.CountFreeSlots(curve.Ed25519), m.state.CountFreeSlots(curve.Secp256k1)
 	status.Recovery.LostShardCount = m.state.GetShardOverview().LostCount
 	status.StalledPeers = m.getStalledPeers()
-	status.Counters.AppliedEpochs += m.vault.AppliedEpochs
+	status.Counters.AppliedEpochs += m.shareStore.AppliedEpochs
 	return status
 }
 
 func (m *Member) getOwnStatus() SeatStatus {
 	status := SeatStatus{State: StateRejoining}
 	if m.replica != nil {
-		epochCount, repairCount := m.vault.CountPendingEpochs(), len(m.listNeededShards())+len(m.vault.ListUnregistered())
-		status.PendingUpdates = epochCount + m.vault.CountHeldShards() + repairCount
+		epochCount, repairCount := m.shareStore.CountPendingEpochs(), len(m.listNeededShards())+len(m.shareStore.ListUnregistered())
+		status.PendingUpdates = epochCount + m.shareStore.CountHeldShards() + repairCount
 		lag, unrefutedLag := m.fetcher.GetLag(m.describeLogs()), m.getUnrefutedLag()
 		switch {
 		case m.fetcher.IsBehind(lag, m.getUptime()) || unrefutedLag > 0 && m.IsProven():
@@ -103,14 +103,14 @@ func (m *Member) getPeerStatus(index seat.Index) SeatStatus {
 			status.Absence = m.authority.absences.GetAge(index)
 		}
 		if exclusion := m.authority.getExclusion(index); exclusion != "" {
-			if exclusion == StateFrozen || exclusion == StateExpired && isUpToDate {
+			if exclusion == StateFenced || exclusion == StateExpired && isUpToDate {
 				status.State = exclusion
 			}
 			return status
 		}
 	}
 	switch p := &m.peers.rows[index]; p.State {
-	case StateCurrent, StateCatchingUp, StateUnproven, StateRejoining, StateRepairing, StateExpired, StateFrozen:
+	case StateCurrent, StateCatchingUp, StateUnproven, StateRejoining, StateRepairing, StateExpired, StateFenced:
 		if m.peers.isReachable(index) {
 			status.State, status.PendingUpdates = p.State, p.PendingUpdates
 		}
@@ -132,7 +132,7 @@ func (m *Member) listNodes(seats seat.Set) []int { return topology.ListNodes(m.c
 // classifyWait returns the Kind and the Seats of a recovery.Remedy. It adds the details of some kinds to claim.
 func (m *Member) classifyWait(state State, claim *recovery.Status) (recovery.RemedyKind, seat.Set) {
 	reachableIntact := m.peers.getWithLog()
-	frozen := reachableIntact.Filter(func(i seat.Index) bool { return m.peers.rows[i].State == StateFrozen })
+	fenced := reachableIntact.Filter(func(i seat.Index) bool { return m.peers.rows[i].State == StateFenced })
 	expired := m.peers.getReachable().Filter(func(i seat.Index) bool { return m.getPeerStatus(i).State == StateExpired })
 	withheld := m.peers.getReachable().Filter(func(i seat.Index) bool {
 		return m.replica != nil && m.authority.absences.IsSettled() && m.authority.getExclusion(i) == StateUnproven
@@ -144,9 +144,9 @@ func (m *Member) classifyWait(state State, claim *recovery.Status) (recovery.Rem
 		return recovery.RemedyExpired, 0
 	case m.replica != nil && m.authority.getExclusion(m.config.Seat) == StateUnproven:
 		return recovery.RemedyUnconfirmedExpiry, 0
-	case m.replica != nil && m.getForkedPeers() != 0 && (state == StateFrozen || m.countOtherBranchClaims() >= seat.Threshold):
+	case m.replica != nil && m.getForkedPeers() != 0 && (state == StateFenced || m.countOtherBranchClaims() >= seat.Threshold):
 		return recovery.RemedyOtherBranch, m.getForkedPeers()
-	case state == StateFrozen:
+	case state == StateFenced:
 		return recovery.RemedyRefusedKey, 0
 	case state == StateRejoining && m.needsInstalledTopology():
 		return recovery.RemedyUnboundHandover, 0
@@ -158,8 +158,8 @@ func (m *Member) classifyWait(state State, claim *recovery.Status) (recovery.Rem
 		return m.classifyBlockedReplacement(&claim.Remedy)
 	case (state == StateRejoining || state == StateRepairing) && m.needsAdoption():
 		return recovery.RemedyMissingLogs, reachableIntact
-	case state == StateRejoining && (reachableIntact&^frozen).GetSize() < seat.Threshold:
-		return recovery.RemedyRejoinWithoutQuorum, frozen
+	case state == StateRejoining && (reachableIntact&^fenced).GetSize() < seat.Threshold:
+		return recovery.RemedyRejoinWithoutQuorum, fenced
 	case state == StateRejoining:
 		return recovery.RemedyUncertifiedRejoin, 0
 	case m.needsPeersWithoutLog():
@@ -183,7 +183,7 @@ func (m *Member) classifyWait(state State, claim *recovery.Status) (recovery.Rem
 		return recovery.RemedyUncertifiedEntries, 0
 	case m.listUnrepairableShards() != nil:
 		if claim.Remedy.Shards = m.listUnrepairableShards(); state == StateRepairing {
-			claim.MissingShards = slices.DeleteFunc(m.listNeededShards(), m.vault.HasLaterFile)
+			claim.MissingShards = slices.DeleteFunc(m.listNeededShards(), m.shareStore.HasLaterFile)
 		}
 		return recovery.RemedyMissingShards, 0
 	case m.isBackfillPending():
@@ -215,9 +215,9 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 		return seat.Full.Filter(func(i seat.Index) bool { return seats[i].State == state })
 	}
 	raise(AlertMemberExpired, findSeats(StateExpired), "nodes %v were absent for longer than the limit and are refused")
-	// A member that is declared lost reports itself as frozen too.
-	superseded := findSeats(StateFrozen).Filter(func(i seat.Index) bool {
-		return !m.topology.getOrders(i).Lost || m.replica != nil && m.state.Seats[i].IsFrozen
+	// A member that is declared lost reports itself as fenced too.
+	superseded := findSeats(StateFenced).Filter(func(i seat.Index) bool {
+		return !m.topology.getOrders(i).Lost || m.replica != nil && m.state.Seats[i].IsFenced
 	})
 	raise(AlertMemberSuperseded, superseded, "the member keys of nodes %v were superseded or used by a second machine")
 	if m.replica == nil {

@@ -38,7 +38,7 @@ func (m *Member) getCurrentSeats() seat.Set {
 	}
 	return m.getSeatsConnectedAt(m.getClockMS()).Filter(func(i seat.Index) bool {
 		if i == m.config.Seat {
-			return m.hasAllShards(i) && m.vault.CountPendingEpochs() <= 1
+			return m.hasAllShards(i) && m.shareStore.CountPendingEpochs() <= 1
 		}
 		return m.peers.rows[i].State == StateCurrent
 	})

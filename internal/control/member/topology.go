@@ -189,7 +189,7 @@ func (m *Member) followLoggedTopology() {
 	}
 }
 
-// applyLogDecisions keeps a rival of the logged body until this member votes, because until then its log may be an old one.
+// applyLogDecisions keeps a body that conflicts with the logged one until this member votes, because until then its log may be an old one.
 func (m *Member) applyLogDecisions(own *topology.Signed) *topology.Signed {
 	if m.replica == nil {
 		return own

@@ -44,7 +44,7 @@ func convertView(earlier *format4.State, state *groupstate.State) {
 
 func convertSeat(member *format4.Seat) groupstate.Seat {
 	return groupstate.Seat{
-		Incarnation: member.Incarnation, RejoinNonce: member.RejoinNonce, IsVacant: member.IsVacant, IsFrozen: member.IsFrozen,
+		Incarnation: member.Incarnation, RejoinNonce: member.RejoinNonce, IsVacant: member.IsVacant, IsFenced: member.IsFenced,
 		IsExpired: member.IsExpired, ReadmitSerial: member.ReadmitSerial,
 		SettledIndex: member.SettledIndex, BehindIndex: member.BehindIndex, BehindSinceMS: member.BehindSinceMS, MissedEpochs: member.MissedEpochs,
 		KeySetAtMS: member.KeySetAtMS, KeyOriginIndex: member.KeyOriginIndex, OriginKey: member.OriginKey,

@@ -35,13 +35,13 @@ func listTailRecords(state *groupstate.State, tail []grouplog.Entry) map[uint32]
 
 // canReachLog reports whether holder can bring file to the shard's last sharing in the log, including its tail.
 func (s *Survey) canReachLog(number uint32, holder seat.Index, file *File) bool {
-	shard, tail := s.vault.State.Shards[number], s.tailRecords[number]
+	shard, tail := s.shareStore.State.Shards[number], s.tailRecords[number]
 	var records []*groupstate.Record
 	switch {
 	case file.Epoch == 0 || file.Epoch > shard.Epoch+uint64(len(tail)):
 		return false
 	case file.Epoch < shard.Epoch:
-		retained, err := s.vault.ListRecords(shard, file.Epoch, math.MaxUint64)
+		retained, err := s.shareStore.ListRecords(shard, file.Epoch, math.MaxUint64)
 		if err != nil {
 			return false
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
-	"github.com/dilmun-keyvault/dilmun/internal/control/vault"
+	"github.com/dilmun-keyvault/dilmun/internal/control/sharestore"
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -34,7 +34,7 @@ type seatProgress struct {
 
 // Survey holds the results for one state of the log.
 type Survey struct {
-	vault       *vault.Vault
+	shareStore  *sharestore.Store
 	tailRecords map[uint32][]*groupstate.Record
 	nextNonce   func() uint64
 	seats       [seat.Count]seatProgress
@@ -44,10 +44,10 @@ type Survey struct {
 }
 
 // Start returns a survey for the state and log of shares, and for the uncertified entries that would follow. Discard it when one of them changes.
-func Start(shares *vault.Vault, tail []grouplog.Entry, nextNonce func() uint64) *Survey {
+func Start(shares *sharestore.Store, tail []grouplog.Entry, nextNonce func() uint64) *Survey {
 	shardCount := len(shares.State.Shards)
 	return &Survey{
-		vault: shares, tailRecords: listTailRecords(shares.State, tail), nextNonce: nextNonce,
+		shareStore: shares, tailRecords: listTailRecords(shares.State, tail), nextNonce: nextNonce,
 		followers: make([]seat.Set, shardCount), claimants: make([]seat.Set, shardCount), laterFiles: map[uint32]*[seat.Count]*File{},
 	}
 }
@@ -62,7 +62,7 @@ func (s *Survey) Advance(index seat.Index, version FileVersion, now time.Duratio
 		return nil
 	}
 	query := &Query{Nonce: progress.nonce, FirstShard: uint32(progress.nextShard)}
-	for _, shard := range s.vault.State.Shards[progress.nextShard:][:s.getBatchSize(progress)] {
+	for _, shard := range s.shareStore.State.Shards[progress.nextShard:][:s.getBatchSize(progress)] {
 		query.Shards = append(query.Shards, ShardParameters{Curve: shard.Curve, WeightSeed: shard.WeightSeed})
 	}
 	return query
@@ -88,7 +88,7 @@ func (s *Survey) recordFile(number uint32, holder seat.Index, file *File) {
 	if s.followers[number] = s.followers[number].Without(holder); s.canReachLog(number, holder, file) {
 		s.followers[number] = s.followers[number].With(holder)
 	}
-	shard, files := s.vault.State.Shards[number], s.laterFiles[number]
+	shard, files := s.shareStore.State.Shards[number], s.laterFiles[number]
 	// The lengths also bound the memory that a peer can occupy.
 	if file.Epoch <= shard.Epoch+uint64(len(s.tailRecords[number])) || len(file.ErasedSlots) != (shard.SlotCount+7)/8 || len(file.Checksum) != shard.Curve.GetPointSize() {
 		file = nil

@@ -27,7 +27,7 @@ var (
 	ErrUnassigned = errors.New("no key has the ID")
 	// ErrNoShare means that the shard is not yet applied or repaired on this member.
 	ErrNoShare = errors.New("this member holds no share of the key")
-	// ErrNotServing means that this member is starting, rolled back, expired or frozen.
+	// ErrNotServing means that this member is starting, rolled back, expired or fenced.
 	ErrNotServing = errors.New("this member does not sign at present")
 )
 
@@ -194,7 +194,7 @@ func (r *Ring) SetSessionsHeld(areHeld bool) { r.areSessionsHeld.Store(areHeld) 
 func (r *Ring) AreSessionsHeld() bool { return r.areSessionsHeld.Load() }
 
 // IsPeerAuthorized reports whether one of provenKeys is the current member key
-// of a seat that is neither expired, frozen, lost nor being replaced.
+// of a seat that is neither expired, fenced, lost nor being replaced.
 func (r *Ring) IsPeerAuthorized(peer seat.Index, provenKeys []roster.Key) bool {
 	return r.peerKeys.Load()[peer].IsProvenBy(provenKeys)
 }

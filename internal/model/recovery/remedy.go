@@ -21,7 +21,7 @@ const (
 	RemedyForeignReplacement
 	// RemedyBlockedReplacement names the seats whose replacement fails the share check.
 	RemedyBlockedReplacement
-	// RemedyRejoinWithoutQuorum names the frozen peers.
+	// RemedyRejoinWithoutQuorum names the fenced peers.
 	RemedyRejoinWithoutQuorum
 	RemedyUncertifiedRejoin
 	RemedyAbandonedBranch

@@ -41,17 +41,17 @@ func (s *Signed) hasConsentOf(present roster.Authority) bool {
 	})
 }
 
-// AddConsents returns s with the consent of the operators of each of rivals whose holders would refuse it, if approvals has their quorum.
-func (s *Signed) AddConsents(approvals []Approval, rivals ...*Signed) (*Signed, error) {
+// AddConsents returns s with the consent of the operators of each of conflictingBodies whose holders would refuse it, if approvals has their quorum.
+func (s *Signed) AddConsents(approvals []Approval, conflictingBodies ...*Signed) (*Signed, error) {
 	var signatures []Signature
 	for _, approval := range approvals {
 		signatures = append(signatures, Signature{approval.PublicKey, approval.Topology})
 	}
 	var consents []consent
-	for _, rival := range rivals {
-		if last := len(rival.envelope.Chain) - 1; s.CheckAuthority(rival.Authority) != nil && last >= 0 {
+	for _, conflicting := range conflictingBodies {
+		if last := len(conflicting.envelope.Chain) - 1; s.CheckAuthority(conflicting.Authority) != nil && last >= 0 {
 			consents = append(consents, consent{
-				LastHandover{rival.Operators, rival.envelope.Chain[last].AfterVersion, rival.chainDigests[last]}, rival.Operators.selectSignatures(signatures),
+				LastHandover{conflicting.Operators, conflicting.envelope.Chain[last].AfterVersion, conflicting.chainDigests[last]}, conflicting.Operators.selectSignatures(signatures),
 			})
 		}
 	}

@@ -22,7 +22,7 @@ const (
 	OrderAdmission OrderKind = "admission"
 	OrderIntact    OrderKind = "intact"
 	OrderRecovery  OrderKind = "recovery"
-	// OrderResumeSigning names the last recovery, and ends the hold of no later or rival one.
+	// OrderResumeSigning names the last recovery, and ends the hold of no later or conflicting one.
 	OrderResumeSigning OrderKind = "resume_signing"
 	OrderResumeErasure OrderKind = "resume_erasure"
 	OrderLostShards    OrderKind = "lost_shards"
@@ -88,7 +88,7 @@ func compareOrders(a, b *Order) int {
 
 // compareRecoveries decides between two orders with one serial.
 func compareRecoveries(a, b Recovery) int {
-	a.HasRival, b.HasRival = false, false
+	a.HasConflict, b.HasConflict = false, false
 	encodedA, _ := json.Marshal(a) // The type always encodes.
 	encodedB, _ := json.Marshal(b)
 	return bytes.Compare(encodedA, encodedB)
@@ -104,9 +104,9 @@ func (o *Order) isCoveredBy(g *Group) bool {
 	case OrderIntact:
 		return cmp.Or(cmp.Compare(o.Serial, member.IntactSerial), cmp.Compare(o.BootID, member.IntactBootID)) <= 0
 	case OrderRecovery:
-		return o.Serial < g.Recovery.Serial || o.Recovery.IsSameOrder(g.Recovery) || o.Serial == g.Recovery.Serial && g.Recovery.HasRival && compareRecoveries(o.Recovery, g.Recovery) < 0
+		return o.Serial < g.Recovery.Serial || o.Recovery.IsSameOrder(g.Recovery) || o.Serial == g.Recovery.Serial && g.Recovery.HasConflict && compareRecoveries(o.Recovery, g.Recovery) < 0
 	case OrderResumeSigning:
-		return o.Serial < g.Recovery.Serial || o.Recovery == g.Recovery && !g.IsSigningHeld || o.Serial == g.Recovery.Serial && g.Recovery.HasRival && !o.Recovery.HasRival
+		return o.Serial < g.Recovery.Serial || o.Recovery == g.Recovery && !g.IsSigningHeld || o.Serial == g.Recovery.Serial && g.Recovery.HasConflict && !o.Recovery.HasConflict
 	case OrderResumeErasure:
 		return o.Serial <= g.ErasureSerial
 	case OrderLostShards:
@@ -141,11 +141,11 @@ func (o *Order) applyTo(g *Group) {
 	case OrderIntact:
 		member.IntactSerial, member.IntactBootID = o.Serial, o.BootID
 	case OrderRecovery:
-		hasRival := o.Serial == g.Recovery.Serial
-		if !hasRival || compareRecoveries(o.Recovery, g.Recovery) > 0 {
+		hasConflict := o.Serial == g.Recovery.Serial
+		if !hasConflict || compareRecoveries(o.Recovery, g.Recovery) > 0 {
 			g.Recovery = o.Recovery
 		}
-		g.Recovery.HasRival, g.IsSigningHeld = hasRival, g.IsSigningHeld || o.Recovery.UsesSnapshot
+		g.Recovery.HasConflict, g.IsSigningHeld = hasConflict, g.IsSigningHeld || o.Recovery.UsesSnapshot
 	case OrderResumeSigning:
 		g.IsSigningHeld = g.IsSigningHeld && o.Recovery != g.Recovery
 	case OrderResumeErasure:

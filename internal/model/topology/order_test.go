@@ -80,7 +80,7 @@ func TestConcurrentRecoveriesConverge(t *testing.T) {
 	type changes = []func(*Topology)
 	for _, index := range []uint64{1, 3} {
 		group := mergeBranches(t, changes{recoverGroup(index, true), resumeSigning}, changes{recoverGroup(2, true)})
-		require.True(t, group.Recovery.HasRival && group.IsSigningHeld, "the hold of a rival stays")
+		require.True(t, group.Recovery.HasConflict && group.IsSigningHeld, "the hold of a conflicting order stays")
 	}
 	require.False(t, mergeBranches(t, changes{recoverGroup(1, true), resumeSigning}, changes{recoverGroup(1, true)}).IsSigningHeld)
 	require.True(t, mergeBranches(t, changes{recoverGroup(1, true), resumeSigning}, changes{recoverGroup(1, true), recoverGroup(2, true)}).IsSigningHeld)

@@ -38,13 +38,13 @@ type Recovery struct {
 	EarlierCheckpoint roster.Roster `json:"earlier_checkpoint,omitzero"`
 	// DiscardsUncertified ends a log that is halted at SharedIndex: the named members discard the entries after it.
 	DiscardsUncertified bool `json:"discard_uncertified,omitempty"`
-	// HasRival says that another order has this serial, and that members may have acted on it.
-	HasRival bool `json:"rival,omitempty"`
+	// HasConflict says that another order has this serial, and that members may have acted on it. Its JSON name is stored and signed.
+	HasConflict bool `json:"rival,omitempty"`
 }
 
-// IsSameOrder compares all fields except HasRival.
+// IsSameOrder compares all fields except HasConflict.
 func (r Recovery) IsSameOrder(other Recovery) bool {
-	r.HasRival = other.HasRival
+	r.HasConflict = other.HasConflict
 	return r == other
 }
 

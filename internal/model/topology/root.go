@@ -47,18 +47,18 @@ func (t *Topology) StartTerm(group uint16, superseded ...*Signed) {
 
 // Succeeds reports whether a holder of other prefers the body of s, if that is authorized.
 func (s *Signed) Succeeds(other *Signed) bool {
-	own, rival := s.ApprovedID, other.ApprovedID
+	own, conflicting := s.ApprovedID, other.ApprovedID
 	switch {
-	case own == rival:
+	case own == conflicting:
 		// Nothing can merge the revocations of release 5de5922.
 		return len(s.envelope.ChainedRevocations) > len(other.envelope.ChainedRevocations)
 	case s.Root.Term == "":
-		return other.Root.Term == "" && s.descendsFrom(rival)
+		return other.Root.Term == "" && s.descendsFrom(conflicting)
 	case s.Root.Term != other.Root.Term:
-		return rival.Version <= s.Root.AfterVersion
+		return conflicting.Version <= s.Root.AfterVersion
 	}
 	// Only a forked root certifies two bodies with one version.
-	return cmp.Or(cmp.Compare(own.Version, rival.Version), cmp.Compare(rival.Digest, own.Digest)) > 0
+	return cmp.Or(cmp.Compare(own.Version, conflicting.Version), cmp.Compare(conflicting.Digest, own.Digest)) > 0
 }
 
 // CheckSuccessorOf returns an error unless a holder of present may adopt the body of s.

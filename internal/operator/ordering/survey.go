@@ -44,8 +44,8 @@ type Survey struct {
 	DroppedRevocations []string
 	// UnloggedLosses holds the declarations of replaced operators that Topology lacks, and by which some members refuse a node.
 	UnloggedLosses []topology.Order
-	// Rivals holds the bodies that other groups have logged, and that conflict with Topology.
-	Rivals []*topology.Signed
+	// ConflictingBodies holds the bodies that other groups have logged, and that conflict with Topology.
+	ConflictingBodies []*topology.Signed
 	// RootTopology is the body in the root's log, or nil if that is unknown, or an earlier one of the same term.
 	RootTopology *topology.Signed
 	// Receipts is indexed by node.
@@ -121,7 +121,7 @@ func completeSurvey(ctx context.Context, sdk *client.Client, own *topology.Signe
 			holders[key] = append(holders[key], node)
 		}
 	}
-	// Former operators can sign a rival of their handover, so the documents with the most holders are merged first.
+	// Former operators can sign a body that conflicts with their handover, so the documents with the most holders are merged first.
 	keys := slices.SortedFunc(maps.Keys(holders), func(a, b string) int { return cmp.Or(len(holders[b])-len(holders[a]), cmp.Compare(a, b)) })
 	documents := make([]*topology.Signed, len(keys))
 	var fetches errgroup.Group
@@ -154,7 +154,7 @@ func NewSurvey(own *topology.Signed, receipts []client.TopologyReceipt, document
 		s.Topology, _ = s.Topology.Merge(signed) // The logs decide a conflict.
 	}
 	documents = append(slices.Clip(documents), own)
-	if root := s.findLoggedBody(int(s.Topology.Root.Group), documents); root != nil && s.isRival(root) {
+	if root := s.findLoggedBody(int(s.Topology.Root.Group), documents); root != nil && s.isConflicting(root) {
 		s.IsOwnDiscarded = root.ApprovedID != own.ApprovedID && !root.Succeeds(own)
 		if s.Topology, err = root.Admit(nil, s.Topology, root.Authority); err != nil {
 			return nil, err
@@ -162,8 +162,8 @@ func NewSurvey(own *topology.Signed, receipts []client.TopologyReceipt, document
 	}
 	s.RootTopology = s.findLoggedBody(int(s.Topology.Root.Group), documents)
 	for group := range len(receipts) / seat.Count {
-		if logged := s.findLoggedBody(group, documents); logged != nil && s.isRival(logged) && !slices.Contains(s.Rivals, logged) {
-			s.Rivals = append(s.Rivals, logged)
+		if logged := s.findLoggedBody(group, documents); logged != nil && s.isConflicting(logged) && !slices.Contains(s.ConflictingBodies, logged) {
+			s.ConflictingBodies = append(s.ConflictingBodies, logged)
 		}
 	}
 	// What a log has is valid, even if its operators have been replaced since.
@@ -227,7 +227,7 @@ func (s *Survey) findLoggedBody(group int, documents []*topology.Signed) *topolo
 	return documents[index]
 }
 
-func (s *Survey) isRival(logged *topology.Signed) bool {
+func (s *Survey) isConflicting(logged *topology.Signed) bool {
 	switch merged := s.Topology; {
 	case logged.ApprovedID == merged.ApprovedID:
 		return false
@@ -245,22 +245,22 @@ func (s *Survey) isRival(logged *topology.Signed) bool {
 	return s.Topology.CheckAuthority(logged.Authority) != nil
 }
 
-// ListRivalGroups returns the groups that have logged one of Rivals.
-func (s *Survey) ListRivalGroups() (groups []int) {
+// ListConflictingGroups returns the groups that have logged one of ConflictingBodies.
+func (s *Survey) ListConflictingGroups() (groups []int) {
 	for group := range len(s.Receipts) / seat.Count {
-		if s.findLoggedBody(group, s.Rivals) != nil {
+		if s.findLoggedBody(group, s.ConflictingBodies) != nil {
 			groups = append(groups, group)
 		}
 	}
 	return groups
 }
 
-// CheckConflict returns an ErrConflict if Rivals is not empty. Any version ends a conflict of an earlier release, which has no term.
+// CheckConflict returns an ErrConflict if ConflictingBodies is not empty. Any version ends a conflict of an earlier release, which has no term.
 func (s *Survey) CheckConflict() error {
-	if s == nil || len(s.Rivals) == 0 || s.Topology.Root.Term == "" {
+	if s == nil || len(s.ConflictingBodies) == 0 || s.Topology.Root.Term == "" {
 		return nil
 	}
-	return NewConflictError(s.ListRivalGroups())
+	return NewConflictError(s.ListConflictingGroups())
 }
 
 // OverrideUnloggedLosses raises the serial of each admission above those of UnloggedLosses for its node. A forged serial raises none by much.

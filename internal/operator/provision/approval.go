@@ -113,17 +113,19 @@ func (o *Operator) writeProposal(base *topology.Signed, next *topology.Topology,
 			approvers += fmt.Sprintf(" and %d of the present ones", threshold)
 		}
 	}
-	if review.IsRootMove() && slices.ContainsFunc(o.listRivals(), func(rival *topology.Signed) bool { return !base.ContinuesChain(rival.Authority.ChainDigest) }) {
+	if review.IsRootMove() && slices.ContainsFunc(o.listConflictingBodies(), func(conflicting *topology.Signed) bool {
+		return !base.ContinuesChain(conflicting.Authority.ChainDigest)
+	}) {
 		approvers += ", and to a quorum of the conflicting topology's operators"
 	}
 	return fmt.Errorf("%w.%s\nSend %s to %s. Each runs `dilmun operator approve` on it. Pass their approvals to `dilmun fleet submit`", ErrNeedsApproval, notice, path, approvers)
 }
 
-func (o *Operator) listRivals() []*topology.Signed {
+func (o *Operator) listConflictingBodies() []*topology.Signed {
 	if o.Survey == nil {
 		return nil
 	}
-	return o.Survey.Rivals
+	return o.Survey.ConflictingBodies
 }
 
 // describeReplacedProposal lists the changes of the directory's proposal that next lacks. It returns "" if there are none.
@@ -194,7 +196,7 @@ func (o *Operator) SubmitApprovals(paths []string, checkOrder func(*topology.Rev
 		return nil, fmt.Errorf("%w; an approval counts only for the proposal that it was given for", err)
 	}
 	if review.IsRootMove() {
-		if signed, err = signed.AddConsents(approvals, o.listRivals()...); err != nil {
+		if signed, err = signed.AddConsents(approvals, o.listConflictingBodies()...); err != nil {
 			return nil, err
 		}
 	}

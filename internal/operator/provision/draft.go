@@ -57,8 +57,8 @@ func (o *Operator) linkDraft(base *topology.Signed, next *topology.Topology) err
 		next.HomeGroupCount = root.CountHomeGroups()
 	}
 	if o.NextRootGroup != nil {
-		keepRivalChanges(base, next, o.Survey.Rivals)
-		next.StartTerm(*o.NextRootGroup, o.Survey.Rivals...)
+		keepConflictingChanges(base, next, o.Survey.ConflictingBodies)
+		next.StartTerm(*o.NextRootGroup, o.Survey.ConflictingBodies...)
 		return nil
 	}
 	if err := o.checkConflict(); err != nil {
@@ -69,8 +69,8 @@ func (o *Operator) linkDraft(base *topology.Signed, next *topology.Topology) err
 		return ordering.NewRootError(base.Root.Group, fmt.Sprintf("lacks %d current members that report its group key", seat.Threshold))
 	}
 	if base.Root.Term == "" {
-		keepRivalChanges(base, next, o.Survey.Rivals)
-		next.StartTerm(0, o.Survey.Rivals...)
+		keepConflictingChanges(base, next, o.Survey.ConflictingBodies)
+		next.StartTerm(0, o.Survey.ConflictingBodies...)
 		next.Parent = root.ApprovedID
 	}
 	next.Root.GroupKey = cmp.Or(next.Root.GroupKey, key)
@@ -85,21 +85,21 @@ func (o *Operator) checkConflict() error {
 	return nil
 }
 
-// keepRivalChanges gives next those changes of the discarded rivals that no order may undo: added groups, orders for groups, and revocations.
-func keepRivalChanges(base *topology.Signed, next *topology.Topology, rivals []*topology.Signed) {
-	for _, rival := range rivals {
-		next.Groups = append(next.Groups, rival.Groups[min(len(next.Groups), len(rival.Groups)):]...)
-		for group := range rival.Groups {
-			next.Groups[group].KeepOrders(&rival.Groups[group])
+// keepConflictingChanges gives next those changes of the discarded conflictingBodies that no order may undo: added groups, orders for groups, and revocations.
+func keepConflictingChanges(base *topology.Signed, next *topology.Topology, conflictingBodies []*topology.Signed) {
+	for _, conflicting := range conflictingBodies {
+		next.Groups = append(next.Groups, conflicting.Groups[min(len(next.Groups), len(conflicting.Groups)):]...)
+		for group := range conflicting.Groups {
+			next.Groups[group].KeepOrders(&conflicting.Groups[group])
 		}
-		sharedVersion := max(base.Root.AfterVersion, rival.Root.AfterVersion)
-		for _, ancestor := range rival.Ancestors {
+		sharedVersion := max(base.Root.AfterVersion, conflicting.Root.AfterVersion)
+		for _, ancestor := range conflicting.Ancestors {
 			if slices.Contains(base.Ancestors, ancestor) {
 				sharedVersion = max(sharedVersion, ancestor.Version)
 			}
 		}
 		next.Credentials = slices.DeleteFunc(next.Credentials, func(credential topology.Credential) bool {
-			return credential.AddedVersion <= sharedVersion && rival.FindCredential(credential.ID) == nil
+			return credential.AddedVersion <= sharedVersion && conflicting.FindCredential(credential.ID) == nil
 		})
 	}
 }

@@ -90,7 +90,7 @@ func TestManifestOfTheReleasesIsReadAndSavedInTheNextFormat(t *testing.T) {
 
 // An earlier release has left each of two groups with another directory's version.
 func TestFirstVersionEndsAStoredConflict(t *testing.T) {
-	for name, isOwnInRoot := range map[string]bool{"the root has the directory's version": true, "the root has the rival": false} {
+	for name, isOwnInRoot := range map[string]bool{"the root has the directory's version": true, "the root has the conflicting version": false} {
 		t.Run(name, func(t *testing.T) {
 			operator, _ := createEnrolledCluster(t)
 			base := signAsRelease(t, operator, operator.Topology, func(next *topology.Topology) {

@@ -227,7 +227,7 @@ func (m *fleetModel) giveRandomOrder(index int, movesRoot bool) {
 		if delete(m.isAuthorized, id); id != AdminCredentialID && operator.RevokeCredential(id) == nil {
 			m.sendDocument(operator.Topology, 1)
 			m.isAuthorized[id] = false
-			// Only the root must have it, as the next move keeps a rival's revocations.
+			// Only the root must have it, as the next move keeps the revocations of a conflicting body.
 			if m.advanceGroups(stepCount); m.logs[operator.Topology.Root.Group].GetLoggedTopology().FindCredential(id) != nil {
 				delete(m.isAuthorized, id)
 			}
@@ -304,7 +304,7 @@ func (m *fleetModel) requireConvergence() {
 		m.openDirectory(operator, 0)
 		m.sendDocument(operator.Topology, 1)
 		m.advanceGroups(settleStepCount)
-		if len(m.openDirectory(operator, 0).Rivals) > 0 {
+		if len(m.openDirectory(operator, 0).ConflictingBodies) > 0 {
 			require.NoError(m.t, operator.MoveRoot(0))
 			m.sendDocument(operator.Topology, 1)
 			m.advanceGroups(settleStepCount)

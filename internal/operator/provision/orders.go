@@ -93,12 +93,12 @@ func (o *Operator) AdvanceCheckpoints(rosters []roster.Roster) (movedCount int, 
 func (o *Operator) RevokeCredential(id string) error {
 	o.Confirmation.NeedsEveryGroup = true
 	return o.updateTopology(func(t *topology.Topology) error {
-		isInRival := slices.ContainsFunc(o.listRivals(), func(rival *topology.Signed) bool { return rival.FindCredential(id) != nil })
-		if err := o.Survey.CheckConflict(); err != nil && isInRival && t.FindCredential(id) == nil && o.NextRootGroup == nil {
+		isInConflictingBody := slices.ContainsFunc(o.listConflictingBodies(), func(conflicting *topology.Signed) bool { return conflicting.FindCredential(id) != nil })
+		if err := o.Survey.CheckConflict(); err != nil && isInConflictingBody && t.FindCredential(id) == nil && o.NextRootGroup == nil {
 			return fmt.Errorf("credential %q is still valid in some groups: %w\nAdd --root %d to revoke it with that move", id, err, t.Root.Group)
 		}
 		if !slices.Contains(o.Manifest.RevokedCredentials, id) {
-			if t.FindCredential(id) == nil && (!isInRival || o.NextRootGroup == nil) {
+			if t.FindCredential(id) == nil && (!isInConflictingBody || o.NextRootGroup == nil) {
 				return fmt.Errorf("credential %q does not exist; `dilmun credential list` shows the IDs, and `dilmun fleet push` completes an earlier order", id)
 			}
 			o.Manifest.RevokedCredentials = append(o.Manifest.RevokedCredentials, id)

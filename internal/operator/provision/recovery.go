@@ -18,7 +18,7 @@ func (o *Operator) RecoverGroups(orders map[uint16]topology.Recovery, keyRecover
 	return o.updateOrders(topology.OrderRecovery, nil, func(t *topology.Topology) error {
 		for number, order := range orders {
 			group := &t.Groups[number]
-			if order.Serial = group.Recovery.Serial; !order.IsSameOrder(group.Recovery) || group.Recovery.HasRival {
+			if order.Serial = group.Recovery.Serial; !order.IsSameOrder(group.Recovery) || group.Recovery.HasConflict {
 				order.Serial++
 			}
 			group.Recovery, group.IsSigningHeld = order, group.IsSigningHeld || order.UsesSnapshot

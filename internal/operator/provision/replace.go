@@ -31,7 +31,7 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced, h
 	if err := o.ValidateMember(request.Node); err != nil {
 		return err
 	}
-	// The member key of a machine that has run is rotated, so a second order for it would freeze the seat.
+	// The member key of a machine that has run is rotated, so a second order for it would fence the seat.
 	group, index := topology.LocateNode(request.Node)
 	if order := o.Topology.GetMember(request.Node).Replacement; order.MemberKey == request.MemberKey && !o.Manifest.IsEnrolled(request) {
 		if !order.IsWithdrawn {

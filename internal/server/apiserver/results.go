@@ -32,7 +32,7 @@ func (s *Server) takeResultSample(status *member.Status) resultSample {
 	return resultSample{
 		time: time.Now(), outcomes: s.config.Backend.GetSignResults(), rateLimitDenialCount: s.rateLimitDenialCount.Load(),
 		running: seat.Full.Filter(func(i seat.Index) bool {
-			return !slices.Contains([]member.State{member.StateUnreachable, member.StateExpired, member.StateFrozen}, status.Seats[i].State)
+			return !slices.Contains([]member.State{member.StateUnreachable, member.StateExpired, member.StateFenced}, status.Seats[i].State)
 		}),
 	}
 }

@@ -186,7 +186,7 @@ func (s *Session) startAtEpoch() {
 		s.Epoch = max(s.Epoch, share.Epoch)
 	}
 	switch {
-	// A client cannot know the expired and frozen seats, which a member's transport excludes.
+	// A client cannot know the expired and fenced seats, which a member's transport excludes.
 	case s.requester.id.IsClient() && s.findRefusedSigners() != 0:
 		s.AbortAttempt(s.findRefusedSigners())
 	case shareErr != nil:

@@ -220,7 +220,7 @@ func (c *checker) recordContact(index seat.Index) {
 func (c *checker) checkAdmission(packet *Packet, sent *member.Heartbeat, status *member.Status) {
 	from := packet.From.Seat
 	switch overdue := c.absences.overdue[from]; {
-	case overdue == nil || status.Seats[from].State == member.StateFrozen:
+	case overdue == nil || status.Seats[from].State == member.StateFenced:
 	case status.Seats[packet.To.Seat].State == member.StateRejoining:
 		// A member without a log admits nobody, and only repeats each peer's own state.
 	case overdue.serial != c.getOrderSerial(from):

@@ -231,7 +231,7 @@ func (c *checker) applyEntry(id entryID) {
 	for i, after := range c.state.Seats {
 		countMark("member key rotated", after.KeySetAtMS > before[i].KeySetAtMS && len(after.RetiredKeys) > len(before[i].RetiredKeys))
 		countMark("seat expired", after.IsExpired && !before[i].IsExpired)
-		countMark("seat frozen", after.IsFrozen && !before[i].IsFrozen)
+		countMark("seat frozen", after.IsFenced && !before[i].IsFenced)
 		countMark("seat replaced", after.IsVacant && !before[i].IsVacant)
 		countMark("seat readmitted", after.ReadmitSerial > before[i].ReadmitSerial)
 	}

@@ -32,7 +32,7 @@ type forkRun struct {
 	*run
 	lostDiskCount int
 	keys          []keyring.Key
-	// newMachines holds the replacements that have not yet been current or frozen.
+	// newMachines holds the replacements that have not yet been current or fenced.
 	newMachines    seat.Set
 	formerMachines []*Node
 	// copiedBranches holds the logs that stopOtherBranch has removed.
@@ -122,7 +122,7 @@ func (f *forkRun) followRandomRemedy(index seat.Index) {
 	if status.Remedy != record.remedy {
 		record.remedy, record.remedySince = status.Remedy, f.now
 	}
-	if state := status.Seats[index].State; state == member.StateCurrent || state == member.StateFrozen {
+	if state := status.Seats[index].State; state == member.StateCurrent || state == member.StateFenced {
 		f.newMachines = f.newMachines.Without(index)
 	}
 	if nodes := otherBranchPattern.FindStringSubmatch(record.remedy); nodes != nil && f.now-record.remedySince >= orderDelay {

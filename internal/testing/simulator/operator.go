@@ -181,7 +181,7 @@ func (r *run) replaceSeat(index seat.Index) {
 // isReplacementRunning reports whether the machine of the last replace order has yet to rejoin.
 func (r *run) isReplacementRunning(index seat.Index) bool {
 	state := r.checker.state
-	return state.Seats[index].IsVacant && !state.Seats[index].IsFrozen || r.Topology.GetMember(int(index)).Replacement.Serial > state.Roster.Serials[index]
+	return state.Seats[index].IsVacant && !state.Seats[index].IsFenced || r.Topology.GetMember(int(index)).Replacement.Serial > state.Roster.Serials[index]
 }
 
 func (r *run) issueOrder(name string, index seat.Index, sign func(seat.Index)) {

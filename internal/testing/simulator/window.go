@@ -93,7 +93,7 @@ func (t *thief) updateWindow() {
 		}
 		// A member that a leader leaves out is present.
 		e.hasLostData = e.hasLostData && t.seats[index].isDegraded
-		e.isPresent = isConnected && !e.hasLostData && !logged.IsExpired && !logged.IsFrozen
+		e.isPresent = isConnected && !e.hasLostData && !logged.IsExpired && !logged.IsFenced
 		if e.pendingKeyAge += elapsed; !e.isPresent || !t.hasPendingKey(node) {
 			e.pendingKeyAge = 0
 		}

@@ -32,7 +32,7 @@ func (s *State) getEntryTimes() []EntryTime {
 
 // recordEntryTime runs for each tick and record, before it marks any seat as behind.
 func (s *State) recordEntryTime(timeMS int64) {
-	if s.isEntryBefore(2) || s.topology == nil {
+	if s.isEntryBefore(formatWithGroupKeys) || s.topology == nil {
 		return
 	}
 	timeMS = s.getAbsenceTime(timeMS)
@@ -70,7 +70,7 @@ func (s *State) recordEntryTime(timeMS int64) {
 
 // getAbsenceTime returns the time that an entry with the median clock clockMS has for absences.
 func (s *State) getAbsenceTime(clockMS int64) int64 {
-	if s.isEntryBefore(3) {
+	if s.isEntryBefore(formatWithKeyTweaks) {
 		return clockMS
 	}
 	return s.TimeMS
@@ -80,13 +80,13 @@ func (s *State) getAbsenceTime(clockMS int64) int64 {
 // an outage or a jump of the clocks, and the start of each absence moves with it. Package absence measures outages.
 func (s *State) moveAbsences(timeMS int64) {
 	offsetMS := timeMS - s.TimeMS
-	if s.isEntryBefore(3) {
+	if s.isEntryBefore(formatWithKeyTweaks) {
 		if offsetMS > s.topology.Settings.MaxAbsenceMS/4 {
 			s.ResumedAtMS = timeMS
 		}
 		s.ResumedAtMS = min(s.ResumedAtMS, timeMS)
 	}
-	if s.isEntryBefore(3) || max(offsetMS, -offsetMS) <= (2*s.topology.Settings.GetTickPeriod()+time.Second).Milliseconds() {
+	if s.isEntryBefore(formatWithKeyTweaks) || max(offsetMS, -offsetMS) <= (2*s.topology.Settings.GetTickPeriod()+time.Second).Milliseconds() {
 		offsetMS = 0
 	}
 	for i := range s.EntryTimes {
@@ -106,13 +106,13 @@ func (s *State) markBehind(index seat.Index, timeMS int64) {
 func (s *State) expireIfOverdue(member *Seat) {
 	maxAbsenceMS := s.topology.Settings.MaxAbsenceMS
 	// Formats 1 and 2 expired nobody just after an outage, and left 4 members.
-	if s.isEntryBefore(3) && (s.TimeMS-s.ResumedAtMS <= maxAbsenceMS/10 || !member.IsFrozen && !s.canExclude()) {
+	if s.isEntryBefore(formatWithKeyTweaks) && (s.TimeMS-s.ResumedAtMS <= maxAbsenceMS/10 || !member.IsFenced && !s.canExclude()) {
 		return
 	}
 	if member.IsExpired || member.BehindIndex == 0 || s.TimeMS-member.BehindSinceMS <= maxAbsenceMS {
 		return
 	}
-	if member.IsExpired = true; !s.isEntryBefore(4) {
+	if member.IsExpired = true; !s.isEntryBefore(formatWithShareClaims) {
 		member.ExpiryLimitMS = maxAbsenceMS
 	}
 }

@@ -32,17 +32,17 @@ func (s *State) applyAdoptions(next *topology.Topology) {
 	for _, shard := range s.Shards {
 		shard.IsClosed = true
 	}
-	if !s.isEntryBefore(4) {
+	if !s.isEntryBefore(formatWithShareClaims) {
 		s.restartDelays()
 		s.assumeGroupStarts(next)
 	}
 	// A tick that precedes the order in the log reports only entries from before the order's use.
-	if !s.isEntryBefore(3) {
+	if !s.isEntryBefore(formatWithKeyTweaks) {
 		for _, member := range s.Seats {
 			index = max(index, member.SettledIndex)
 		}
 	}
-	if !s.isEntryBefore(4) {
+	if !s.isEntryBefore(formatWithShareClaims) {
 		s.holdErasures(index)
 		s.holdPendingDeletions(index, true)
 	}
@@ -50,6 +50,6 @@ func (s *State) applyAdoptions(next *topology.Topology) {
 	// Before format 3 that is the same key, so the request ID no longer names the slots. They stay assigned,
 	// because the lost logs may also have had this entry, and have acknowledged it.
 	maps.DeleteFunc(s.Placements, func(_ RequestKey, placement *Placement) bool {
-		return placement.Outcome.Index > index && len(placement.Outcome.Slots) > 0 && (s.isEntryBefore(3) || placement.Outcome.Index < s.Format3Index)
+		return placement.Outcome.Index > index && len(placement.Outcome.Slots) > 0 && (s.isEntryBefore(formatWithKeyTweaks) || placement.Outcome.Index < s.Format3Index)
 	})
 }

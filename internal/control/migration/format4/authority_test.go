@@ -74,13 +74,13 @@ func TestOnlyAQuorumRestoresARevokedCredential(t *testing.T) {
 		return signed
 	}
 	// The second document has a higher version, and lacks the first one's revocation.
-	revoked, rival := revokeCredentials("a", "client"), revokeCredentials("b", "first", "second")
-	f.requireCommands(format4.Command{Topology: revoked.Document}, format4.Command{Topology: rival.Document})
+	revoked, conflicting := revokeCredentials("a", "client"), revokeCredentials("b", "first", "second")
+	f.requireCommands(format4.Command{Topology: revoked.Document}, format4.Command{Topology: conflicting.Document})
 	request := f.buildKeyRequest(auth.DisableKey)
 	require.ErrorContains(t, f.State.CheckCommand(&request), "client")
 	require.ErrorContains(t, f.cloneState(t).CheckCommand(&request), "client")
 
-	f.requireCommands(format4.Command{Topology: f.approveChange(rival, func(*topology.Topology) {}).Document})
+	f.requireCommands(format4.Command{Topology: f.approveChange(conflicting, func(*topology.Topology) {}).Document})
 	f.requireCommands(request)
 }
 

@@ -19,7 +19,7 @@ type KeyChange struct {
 // Effects.KeyChanges if it has taken effect between the two calls.
 func (s *State) observeRequest(request *auth.Request) func() {
 	findOutcome := func() *Outcome {
-		if request.Operation == auth.CreateKey && !s.isEntryBefore(2) {
+		if request.Operation == auth.CreateKey && !s.isEntryBefore(formatWithGroupKeys) {
 			return s.FindOutcome(request)
 		}
 		return s.Outcomes[GetRequestKey(request)]
@@ -36,7 +36,7 @@ func (s *State) observeRequest(request *auth.Request) func() {
 
 // isRepeatedLabel reports whether request is a creation whose label has its key. Its entry records only the request ID.
 func (s *State) isRepeatedLabel(request *auth.Request) bool {
-	if request.Operation != auth.CreateKey || s.isEntryBefore(4) {
+	if request.Operation != auth.CreateKey || s.isEntryBefore(formatWithShareClaims) {
 		return false
 	}
 	placement := s.findNamePlacement(request.SplitNames()[0])

@@ -62,7 +62,7 @@ func TestFirstTicksAfterAnOutageExpireNobody(t *testing.T) {
 	require.False(t, f.State.Seats[6].IsExpired)
 }
 
-func TestReplacedKeyCanOnlyFreezeItsSeat(t *testing.T) {
+func TestReplacedKeyCanOnlyFenceItsSeat(t *testing.T) {
 	f := newFixture(t, testScope)
 	first := f.Members[0].Key
 	f.rotateKey(0)
@@ -71,24 +71,24 @@ func TestReplacedKeyCanOnlyFreezeItsSeat(t *testing.T) {
 	current := f.State.Roster.Keys[0]
 
 	f.Members[0].Key = second
-	require.Error(t, f.requireNoEffect(nil, f.buildFreeze(0, roster.GetPublicKey(first))), "an earlier key supersedes nothing")
+	require.Error(t, f.requireNoEffect(nil, f.buildFence(0, roster.GetPublicKey(first))), "an earlier key supersedes nothing")
 	f.Members[0].Key = first
 	for _, command := range []format4.Command{
-		f.buildRotation(0, roster.Key{1}), f.buildRejoin(0), f.buildRepaired(0), f.buildTick(quorum), f.buildFreeze(0, roster.Key{1}),
+		f.buildRotation(0, roster.Key{1}), f.buildRejoin(0), f.buildRepaired(0), f.buildTick(quorum), f.buildFence(0, roster.Key{1}),
 	} {
 		require.Error(t, f.requireNoEffect(nil, command))
 	}
-	f.requireCommands(f.buildFreeze(0, current))
-	require.True(t, f.State.Seats[0].IsFrozen)
+	f.requireCommands(f.buildFence(0, current))
+	require.True(t, f.State.Seats[0].IsFenced)
 }
 
-func TestFreezingLeavesFourSeats(t *testing.T) {
+func TestFencingLeavesFourSeats(t *testing.T) {
 	f := newFixture(t, testScope)
 	for i := range seat.Index(3) {
-		f.requireCommands(f.buildFreeze(i, f.State.Roster.Keys[i]))
+		f.requireCommands(f.buildFence(i, f.State.Roster.Keys[i]))
 		require.Error(t, f.requireNoEffect(nil, f.buildRejoin(i)))
 	}
-	require.ErrorContains(t, f.requireNoEffect(nil, f.buildFreeze(3, f.State.Roster.Keys[3])), "only a quorum remains")
+	require.ErrorContains(t, f.requireNoEffect(nil, f.buildFence(3, f.State.Roster.Keys[3])), "only a quorum remains")
 }
 
 // A member proves its pending key on every connection, and keeps it until it is certified.

@@ -61,7 +61,7 @@ func digestCreation(request *auth.Request) [32]byte {
 func (s *State) findPlacement(request *auth.Request, batchIndex, step uint32) *Placement {
 	pass, keys := s.Placements[getPlacementKey(request, batchIndex, encodeStep(step))], s.Placements[getPlacementKey(request, batchIndex, finalStep)]
 	// Only an import adds a step that is newer than the keys, and it must not lead the name away from them.
-	if pass == nil || keys != nil && keys.Outcome.Index < pass.Outcome.Index && !s.isEntryBefore(4) {
+	if pass == nil || keys != nil && keys.Outcome.Index < pass.Outcome.Index && !s.isEntryBefore(formatWithShareClaims) {
 		return keys
 	}
 	return pass
@@ -105,7 +105,7 @@ func (s *State) findFormat1Decision(request *auth.Request) *Decision {
 
 // findCreationDecision is the part of FindDecision that is particular to a creation.
 func (s *State) findCreationDecision(request *auth.Request) *Decision {
-	if !s.isEntryBefore(4) {
+	if !s.isEntryBefore(formatWithShareClaims) {
 		return s.findStepDecision(request)
 	}
 	route := request.GetRoute()
@@ -183,7 +183,7 @@ func (s *State) recordPlacement(request *auth.Request, placement *Placement) {
 	step := encodeStep(route.Step)
 	if placement.NextGroup == s.Scope.Group {
 		step = finalStep
-	} else if !s.isEntryBefore(4) {
+	} else if !s.isEntryBefore(formatWithShareClaims) {
 		placement.Outcome.BodyDigest = getPlacementKey(request, route.BatchIndex, finalStep)
 	}
 	if s.Placements == nil {
@@ -217,7 +217,7 @@ func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outc
 			first := uint16(len(shard.Slots))
 			outcome.Slots = append(outcome.Slots, SlotRange{Shard: uint32(number), FirstSlot: first, Count: uint16(count)})
 			shard.Slots = append(shard.Slots, slices.Repeat([]Slot{{Scheme: request.Scheme, Owner: request.Owner}}, count)...)
-			if !s.isEntryBefore(3) {
+			if !s.isEntryBefore(formatWithKeyTweaks) {
 				shard.Bindings = append(shard.Bindings, keyring.Binding{Digest: digestCreation(request), FirstIndex: first, FirstSlot: first, Count: uint16(count)})
 				s.GetShardKeys(uint32(number)).FillCache(int(first), count)
 			}

@@ -91,7 +91,7 @@ func getTentativeKey(request *auth.Request) [16]byte {
 }
 
 func (s *State) listNames(request *auth.Request) []*auth.Request {
-	if s.isEntryBefore(4) {
+	if s.isEntryBefore(formatWithShareClaims) {
 		return []*auth.Request{request}
 	}
 	return request.SplitNames()
@@ -100,7 +100,7 @@ func (s *State) listNames(request *auth.Request) []*auth.Request {
 // getHistoryKey returns the key in RequestHistories. Creations have a history of
 // their own, so that their rejections void no other change. A credential ID has no space.
 func (s *State) getHistoryKey(request *auth.Request) string {
-	if request.Operation != auth.CreateKey || s.isEntryBefore(4) {
+	if request.Operation != auth.CreateKey || s.isEntryBefore(formatWithShareClaims) {
 		return request.CredentialID
 	}
 	return request.CredentialID + " create"
@@ -114,7 +114,7 @@ func (h *RequestHistory) findRejection(request *auth.Request, key [16]byte) (rej
 // FindDecision returns the answer to an authenticated request, or nil if the request
 // has yet to go through the log. No entry applies a request that has a decision.
 func (s *State) FindDecision(request *auth.Request) *Decision {
-	if request.Operation == auth.CreateKey && request.FindOnly && !s.isEntryBefore(4) {
+	if request.Operation == auth.CreateKey && request.FindOnly && !s.isEntryBefore(formatWithShareClaims) {
 		// The log never decides a lookup, or the role read could fill it.
 		return cmp.Or(s.findStepDecision(request), &Decision{Flags: StepFlags{IsOpen: true}})
 	}
@@ -151,7 +151,7 @@ func (s *State) FindDecision(request *auth.Request) *Decision {
 			"expires_at_ms is %d, and the group keeps no outcomes of credential %q through %d ms; check the clocks, and sign the request again",
 			request.ExpiresAtMS, request.CredentialID, forgottenThroughMS)}
 	}
-	if options := request.StepOptions; request.Operation == auth.CreateKey && !s.isEntryBefore(4) && (options.IsQuery || options.IsTentative) {
+	if options := request.StepOptions; request.Operation == auth.CreateKey && !s.isEntryBefore(formatWithShareClaims) && (options.IsQuery || options.IsTentative) {
 		if _, isFull := histories[0].findRejection(request, getTentativeKey(request)); isFull || options.IsQuery {
 			return &Decision{Flags: StepFlags{IsOpen: true}}
 		}
@@ -166,7 +166,7 @@ func (d *Decision) leadsToLaterStep(request *auth.Request) bool {
 // selectRejectionKey returns the key under which an undecided request is rejected. That of a creation
 // belongs to a step without a placement, so no copy of the request can have passed it.
 func (s *State) selectRejectionKey(request *auth.Request, reason *apierror.Error) [16]byte {
-	if request.Operation != auth.CreateKey || s.isEntryBefore(4) {
+	if request.Operation != auth.CreateKey || s.isEntryBefore(formatWithShareClaims) {
 		return getRejectionKey(request, request)
 	}
 	if request.StepOptions.IsTentative && reason.Code == apierror.NoCapacity {

@@ -23,7 +23,7 @@ type RecentDeletion struct {
 // sent after its signed expiry.
 func (s *State) getDelayStartMS(request *auth.Request) int64 {
 	startMS := request.ExpiresAtMS
-	if s.isEntryBefore(2) && request.DeletionDelayMS < auth.MinDeletionDelay.Milliseconds() {
+	if s.isEntryBefore(formatWithGroupKeys) && request.DeletionDelayMS < auth.MinDeletionDelay.Milliseconds() {
 		startMS -= auth.MaxLifetime.Milliseconds()
 	}
 	return max(startMS, s.TimeMS+s.topology.Settings.GetTickPeriod().Milliseconds())
@@ -33,11 +33,11 @@ func (s *State) getDelayStartMS(request *auth.Request) int64 {
 func (s *State) trackDeletion(request *auth.Request, keyIndex int) {
 	key := getDeletionKey(request.KeyID.Shard, keyIndex)
 	delete(s.DeletionDelays, key)
-	if request.Operation != auth.ScheduleDeletion || s.isEntryBefore(2) {
+	if request.Operation != auth.ScheduleDeletion || s.isEntryBefore(formatWithGroupKeys) {
 		return
 	}
 	s.markRecentDeletion(key, request.DeletionDelayMS)
-	if !s.isEntryBefore(4) {
+	if !s.isEntryBefore(formatWithShareClaims) {
 		s.setDeletionDelay(key, request.DeletionDelayMS)
 	}
 }

@@ -37,7 +37,7 @@ func (shard *Shard) appendDeletionID(index int, id DeletionID) {
 // recordDeletionID follows an operation that has changed the record at index.
 func (s *State) recordDeletionID(shard *Shard, index int, operation auth.Operation) {
 	switch {
-	case s.isEntryBefore(4):
+	case s.isEntryBefore(formatWithShareClaims):
 	case operation == auth.ScheduleDeletion:
 		shard.appendDeletionID(index, DeletionID{Index: s.Index, DeleteAtMS: shard.Slots[index].DeleteAtMS})
 	case operation == auth.CancelDeletion && len(shard.DeletionIDs[index]) == 0:

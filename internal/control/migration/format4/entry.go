@@ -28,7 +28,7 @@ type Command struct {
 	Request   *auth.Request `cbor:"3,keyasint,omitempty"`
 	Rotation  *Rotation     `cbor:"4,keyasint,omitempty"`
 	Rejoin    *Rejoin       `cbor:"5,keyasint,omitempty"`
-	Freeze    *Freeze       `cbor:"6,keyasint,omitempty"`
+	Fence     *Fence        `cbor:"6,keyasint,omitempty"`
 	Repaired  *Repaired     `cbor:"7,keyasint,omitempty"`
 	KeyOrigin *KeyOrigin    `cbor:"20,keyasint,omitempty"`
 	// ShareClaim is decoded only when it is applied, because the formats before 4 ignore this key whatever its type.
@@ -61,14 +61,14 @@ func DecodeEntry(data []byte) (Entry, error) {
 			entry.Format, len(entry.Commands), firstFormatVersion, formatVersion, MaxCommandCount)
 	}
 	if entry.Record != nil {
-		entry.Record.isLegacy = entry.Format < 3
+		entry.Record.isLegacy = entry.Format < formatWithKeyTweaks
 	}
 	for i, command := range entry.Commands {
-		entry.Commands[i].isBeforeFormat4 = entry.Format < 4
+		entry.Commands[i].isBeforeFormat4 = entry.Format < formatWithShareClaims
 		if command.Rotation != nil {
-			command.Rotation.isLegacy = entry.Format < 3
+			command.Rotation.isLegacy = entry.Format < formatWithKeyTweaks
 		}
-		if entry.Format < 4 && slices.ContainsFunc(command.Tick, func(report Report) bool { return report.hasFlag() }) {
+		if entry.Format < formatWithShareClaims && slices.ContainsFunc(command.Tick, func(report Report) bool { return report.hasFlag() }) {
 			return Entry{}, fmt.Errorf("log entry of format %d has a report of format 4", entry.Format)
 		}
 	}
@@ -88,10 +88,10 @@ func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 	}
 	entry, err := DecodeEntry(data)
 	run(func() {}, err)
-	if s.Format < 3 && entry.Format >= 3 {
+	if s.Format < formatWithKeyTweaks && entry.Format >= formatWithKeyTweaks {
 		s.Format3Index = s.Index
 	}
-	if s.Format < 4 && entry.Format >= 4 {
+	if s.Format < formatWithShareClaims && entry.Format >= formatWithShareClaims {
 		s.Format4Index = s.Index
 		s.startDelayClock()
 	}
@@ -134,15 +134,15 @@ func (s *State) prepareCommand(command *Command) (func(), error) {
 		return s.prepareRequest(command.Request)
 	case command.Rejoin != nil:
 		return s.prepareRejoin(command.Rejoin)
-	case command.Freeze != nil:
-		return s.prepareFreeze(command.Freeze)
+	case command.Fence != nil:
+		return s.prepareFence(command.Fence)
 	case command.Repaired != nil:
 		return s.prepareRepaired(command.Repaired)
 	case command.KeyOrigin != nil:
 		return s.prepareKeyOrigin(command.KeyOrigin)
-	case len(command.ShareClaim) > 0 && !s.isEntryBefore(4):
+	case len(command.ShareClaim) > 0 && !s.isEntryBefore(formatWithShareClaims):
 		return s.prepareShareClaim(command.ShareClaim)
-	case len(command.GroupStart) > 0 && !s.isEntryBefore(4):
+	case len(command.GroupStart) > 0 && !s.isEntryBefore(formatWithShareClaims):
 		return s.prepareGroupStart(command.GroupStart)
 	}
 	return nil, errors.New("empty command")

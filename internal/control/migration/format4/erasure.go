@@ -23,7 +23,7 @@ func (shard *Shard) ListErasedSlots(epoch uint64) (slots []int) {
 // scheduleErasures makes the next record of each shard erase the slots whose keys are all deleted,
 // including those that an entry of format 1 deleted. It skips those under an ErasureHold or in Shard.DeletionHolds.
 func (s *State) scheduleErasures() {
-	if s.isEntryBefore(2) {
+	if s.isEntryBefore(formatWithGroupKeys) {
 		return
 	}
 	for number, shard := range s.Shards {

@@ -158,11 +158,11 @@ func (f *fixture) buildRejoin(index seat.Index) format4.Command {
 	return format4.Command{Rejoin: rejoin}
 }
 
-// buildFreeze signs with the member's present key.
-func (f *fixture) buildFreeze(index seat.Index, supersedingKey roster.Key) format4.Command {
-	freeze := &format4.Freeze{Seat: index, Key: roster.GetPublicKey(f.Members[index].Key), SupersedingKey: supersedingKey}
-	freeze.Signature = f.Members[index].SignAsMember(freeze.ComputeDigest(f.State.Scope))
-	return format4.Command{Freeze: freeze}
+// buildFence signs with the member's present key.
+func (f *fixture) buildFence(index seat.Index, supersedingKey roster.Key) format4.Command {
+	fence := &format4.Fence{Seat: index, Key: roster.GetPublicKey(f.Members[index].Key), SupersedingKey: supersedingKey}
+	fence.Signature = f.Members[index].SignAsMember(fence.ComputeDigest(f.State.Scope))
+	return format4.Command{Fence: fence}
 }
 
 func (f *fixture) buildRepaired(index seat.Index) format4.Command {
@@ -187,7 +187,7 @@ func (f *fixture) listEntries() map[string][]byte {
 		"deletion": f.buildRequest(auth.Request{Operation: auth.ScheduleDeletion, KeyID: f.keyID, DeletionDelayMS: auth.MinDeletionDelay.Milliseconds()}),
 		"rotation": f.buildRotation(1, roster.Key{2}),
 		"rejoin":   f.buildRejoin(2),
-		"freeze":   f.buildFreeze(3, f.State.Roster.Keys[3]),
+		"freeze":   f.buildFence(3, f.State.Roster.Keys[3]),
 		"repaired": f.buildRepaired(4),
 	} {
 		entries[name] = format4.EncodeEntry(nil, []format4.Command{command})

@@ -35,7 +35,7 @@ func (s *State) GetNewShardSize(c curve.ID, shardSize int) int {
 }
 
 func (s *State) getMaxShardSize(c curve.ID) int {
-	if s.isEntryBefore(2) {
+	if s.isEntryBefore(formatWithGroupKeys) {
 		return topology.MaxShardSize
 	}
 	return s.GetNewShardSize(c, topology.MaxShardSize)
@@ -43,7 +43,7 @@ func (s *State) getMaxShardSize(c curve.ID) int {
 
 // reserveGroupKey takes the shard's last slot, if that is free and the group has no group key.
 func (s *State) reserveGroupKey(shard *Shard) {
-	if s.isEntryBefore(2) || shard.Curve != curve.Ed25519 || shard.countFreeSlots() == 0 {
+	if s.isEntryBefore(formatWithGroupKeys) || shard.Curve != curve.Ed25519 || shard.countFreeSlots() == 0 {
 		return
 	}
 	if _, exists := s.FindGroupKey(); !exists {

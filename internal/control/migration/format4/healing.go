@@ -31,7 +31,7 @@ func (o *KeyOrigin) ComputeDigest(scope roster.Scope) [32]byte {
 }
 
 func (s *State) requestRefresh(shard *Shard) {
-	if !s.isEntryBefore(2) {
+	if !s.isEntryBefore(formatWithGroupKeys) {
 		s.RefreshRequestIndex = s.Index
 		if shard.Urgency != UrgencyRequested {
 			shard.RequestIndex = s.Index

@@ -50,8 +50,8 @@ func TestRecentMemberKeyProvesAConflictAfterManyRotations(t *testing.T) {
 	}
 	for _, rotationIndex := range []int{0, 504, 1023, 1076, 2099} {
 		f.Members[0].Key = keys[rotationIndex]
-		freeze := f.buildFreeze(0, f.State.Roster.Keys[0])
-		require.NoError(t, f.State.CheckCommand(&freeze), "the key that rotation %d replaced", rotationIndex)
+		fence := f.buildFence(0, f.State.Roster.Keys[0])
+		require.NoError(t, f.State.CheckCommand(&fence), "the key that rotation %d replaced", rotationIndex)
 	}
 	require.Len(t, f.State.Seats[0].RetiredKeys, 2048)
 }

@@ -65,10 +65,10 @@ func (s *State) importKeys(next *topology.Signed) {
 	case order == nil && s.ImportReport != nil:
 		s.ImportReport.Failures = nil
 	case order == nil:
-	case !s.isEntryBefore(4):
+	case !s.isEntryBefore(formatWithShareClaims):
 		err = s.importPart(order)
 	// Before format 4, a revocation removed the order from the topology.
-	case !s.isEntryBefore(3) && len(next.ListRevocations()) == 0:
+	case !s.isEntryBefore(formatWithKeyTweaks) && len(next.ListRevocations()) == 0:
 		s.importFormat3Keys(order)
 	}
 	if err != nil {

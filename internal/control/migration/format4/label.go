@@ -29,7 +29,7 @@ func getLabelRecord(unlabelled *auth.Request, label string) (RequestKey, *Placem
 // findLabelLink returns the link of an undecided step.
 func (s *State) findLabelLink(request *auth.Request) (labelLink, error) {
 	unlabelled, isAtOtherHome := removeLabel(request, s.topology)
-	if unlabelled == nil || s.isEntryBefore(3) {
+	if unlabelled == nil || s.isEntryBefore(formatWithKeyTweaks) {
 		return labelLink{}, nil
 	}
 	if isAtOtherHome {

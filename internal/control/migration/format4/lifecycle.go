@@ -27,14 +27,14 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	if key.State == keyring.KeyDeleted {
 		return nil, apierror.New(apierror.KeyDeleted, "key %s is deleted", id)
 	}
-	rules := ownership.Rules{HasStrictEncoding: s.isEntryBefore(4)}
+	rules := ownership.Rules{HasStrictEncoding: s.isEntryBefore(formatWithShareClaims)}
 	if err := rules.VerifyOwner(request, s.Scope.ClusterID, key.Owner); err != nil {
-		if request.Operation == auth.CancelRecovery && !s.isEntryBefore(4) {
+		if request.Operation == auth.CancelRecovery && !s.isEntryBefore(formatWithShareClaims) {
 			return nil, &UnloggedDenialError{Denial: err}
 		}
 		return nil, err
 	}
-	if !s.isEntryBefore(2) {
+	if !s.isEntryBefore(formatWithGroupKeys) {
 		if err := rules.VerifyNewOwner(request, s.topology, key.Owner); err != nil {
 			return nil, err
 		}
@@ -74,7 +74,7 @@ func (s *State) changeSlot(slot Slot, request *auth.Request) (Slot, error) {
 	case auth.EnableKey:
 		slot.State = keyring.KeyEnabled
 	case auth.SetOwner:
-		if err := request.CheckRecoveryOwner(slot.Owner); err != nil && !s.isEntryBefore(3) {
+		if err := request.CheckRecoveryOwner(slot.Owner); err != nil && !s.isEntryBefore(formatWithKeyTweaks) {
 			return slot, err
 		}
 		slot.Owner = request.Owner
@@ -97,7 +97,7 @@ func (s *State) replaceSlot(number uint32, slotIndex int, slot Slot) {
 	shard := s.Shards[number]
 	shard.Slots = slices.Clone(shard.Slots)
 	shard.Slots[slotIndex] = slot
-	if !s.isEntryBefore(4) {
+	if !s.isEntryBefore(formatWithShareClaims) {
 		if shard.ChangeIndexes == nil {
 			shard.ChangeIndexes = map[int]uint64{}
 		}

@@ -57,7 +57,7 @@ type Rejoin struct {
 }
 
 // ComputeDigest returns the value to sign. previousNonce is the seat's RejoinNonce, or zero before format 3. Without it,
-// a leader could obtain a command for a future incarnation, and freeze the seat with it after the rejoin.
+// a leader could obtain a command for a future incarnation, and fence the seat with it after the rejoin.
 func (r *Rejoin) ComputeDigest(scope roster.Scope, previousNonce [16]byte) [32]byte {
 	if previousNonce == [16]byte{} {
 		return codec.ComputeDigest("rejoin", scope, r.Seat, r.Incarnation, r.Nonce)
@@ -65,9 +65,9 @@ func (r *Rejoin) ComputeDigest(scope roster.Scope, previousNonce [16]byte) [32]b
 	return codec.ComputeDigest("rejoin", scope, r.Seat, r.Incarnation, r.Nonce, previousNonce)
 }
 
-// Freeze reports that two machines use one seat. Key signs it. It is either the
+// Fence reports that two machines use one seat. Key signs it. It is either the
 // current key, and equal to SupersedingKey, or one that SupersedingKey replaced.
-type Freeze struct {
+type Fence struct {
 	_                   struct{} `cbor:",toarray"`
 	Seat                seat.Index
 	Key, SupersedingKey roster.Key
@@ -75,7 +75,7 @@ type Freeze struct {
 }
 
 // ComputeDigest returns the value to sign.
-func (f *Freeze) ComputeDigest(scope roster.Scope) [32]byte {
+func (f *Fence) ComputeDigest(scope roster.Scope) [32]byte {
 	return codec.ComputeDigest("freeze", scope, f.Seat, f.Key, f.SupersedingKey)
 }
 
@@ -123,7 +123,7 @@ func (s *State) prepareTopology(command *Command) (func(), error) {
 	return func() {
 		s.applyAdoptions(next.Topology)
 		s.importKeys(next)
-		if s.topology != nil && s.topology.HomeGroupCount != next.HomeGroupCount && !s.isEntryBefore(4) {
+		if s.topology != nil && s.topology.HomeGroupCount != next.HomeGroupCount && !s.isEntryBefore(formatWithShareClaims) {
 			s.HomeChangeIndex = s.Index
 		}
 		// One operator can make a newer document that omits another's revocation.
@@ -156,7 +156,7 @@ func (s *State) advanceRoster(before roster.Roster, entry Entry, logHash [32]byt
 			after.Keys[command.Rotation.Seat] = command.Rotation.NewKey
 		}
 		for i := range keys {
-			if after.Keys[i] != keys[i] && entry.Format >= 3 {
+			if after.Keys[i] != keys[i] && entry.Format >= formatWithKeyTweaks {
 				after.KeyAnchors[i] = logHash
 			}
 		}
@@ -194,26 +194,26 @@ func (s *State) applyRoster(after roster.Roster, isKeyRecovery bool) {
 			settledIndex := member.SettledIndex
 			*member = Seat{Incarnation: member.Incarnation, ReadmitSerial: member.ReadmitSerial, IsVacant: !isKeyRecovery, KeySetAtMS: s.TimeMS}
 			// The order can be reversed, and the former machine then needs the records that it lacks.
-			if isKeyRecovery || !s.isEntryBefore(4) && s.topology != nil && s.topology.Groups[s.Scope.Group].Members[i].Replacement.SkipsShareCheck {
+			if isKeyRecovery || !s.isEntryBefore(formatWithShareClaims) && s.topology != nil && s.topology.Groups[s.Scope.Group].Members[i].Replacement.SkipsShareCheck {
 				member.SettledIndex = max(settledIndex, 1)
 			}
 			// The old machine's update keys may be compromised: seal nothing more to them.
 			for number, shard := range s.Shards {
 				shard.setUpdateKey(i, upke.PublicKey{})
-				if !s.isEntryBefore(4) {
+				if !s.isEntryBefore(formatWithShareClaims) {
 					shard.ReplacedEpochs[i] = shard.Epoch
 				}
 				s.effects.ChangedShards = append(s.effects.ChangedShards, uint32(number))
 			}
 		case after.Keys[i] != s.Roster.Keys[i]:
 			limit := maxRetiredKeyCount
-			if s.isEntryBefore(3) {
+			if s.isEntryBefore(formatWithKeyTweaks) {
 				limit = 128
 			}
 			if len(member.RetiredKeys) == 2*limit {
 				member.RetiredKeys = slices.Delete(member.RetiredKeys, limit, limit+1)
 			}
-			if len(member.RetiredKeys) < limit || !s.isEntryBefore(2) {
+			if len(member.RetiredKeys) < limit || !s.isEntryBefore(formatWithGroupKeys) {
 				member.RetiredKeys = append(member.RetiredKeys, RetiredKey{Key: s.Roster.Keys[i], RetiredAtMS: s.TimeMS})
 			}
 			member.KeySetAtMS = s.TimeMS
@@ -230,7 +230,7 @@ func (shard *Shard) setUpdateKey(member seat.Index, key upke.PublicKey) {
 
 func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
 	var previousNonce [16]byte
-	if rejoin.Seat.IsValid() && !s.isEntryBefore(3) {
+	if rejoin.Seat.IsValid() && !s.isEntryBefore(formatWithKeyTweaks) {
 		previousNonce = s.Seats[rejoin.Seat].RejoinNonce
 	}
 	if err := s.verifySeatSignature(&s.Roster, rejoin.Seat, rejoin.ComputeDigest(s.Scope, previousNonce), rejoin.Signature); err != nil {
@@ -238,7 +238,7 @@ func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
 	}
 	member := &s.Seats[rejoin.Seat]
 	// Wrong clocks can set IsExpired. The leader and the members that serve the snapshot measure the absence themselves.
-	if member.IsExpired && s.isEntryBefore(3) || member.IsFrozen {
+	if member.IsExpired && s.isEntryBefore(formatWithKeyTweaks) || member.IsFenced {
 		return nil, fmt.Errorf("rejoin: seat %d is expired or frozen", rejoin.Seat)
 	}
 	if rejoin.Incarnation != member.Incarnation || rejoin.Nonce == member.RejoinNonce {
@@ -246,7 +246,7 @@ func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
 	}
 	return func() {
 		// A machine that has lost its log may still have shard files, which need the retained records.
-		if !member.needsRecords() || s.isEntryBefore(4) {
+		if !member.needsRecords() || s.isEntryBefore(formatWithShareClaims) {
 			member.SettledIndex = s.Index
 		}
 		member.Incarnation++
@@ -256,21 +256,21 @@ func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
 	}, nil
 }
 
-func (s *State) prepareFreeze(freeze *Freeze) (func(), error) {
-	if !freeze.Seat.IsValid() || !freeze.Key.Verify(freeze.ComputeDigest(s.Scope), freeze.Signature) {
-		return nil, errors.New("freeze: invalid seat or signature")
+func (s *State) prepareFence(fence *Fence) (func(), error) {
+	if !fence.Seat.IsValid() || !fence.Key.Verify(fence.ComputeDigest(s.Scope), fence.Signature) {
+		return nil, errors.New("fence: invalid seat or signature")
 	}
-	member, current := &s.Seats[freeze.Seat], s.Roster.Keys[freeze.Seat]
+	member, current := &s.Seats[fence.Seat], s.Roster.Keys[fence.Seat]
 	findRetired := func(key roster.Key) int {
 		return slices.IndexFunc(member.RetiredKeys, func(retired RetiredKey) bool { return retired.Key == key })
 	}
-	signerIndex := findRetired(freeze.Key)
-	isProven := freeze.SupersedingKey == current && (freeze.Key == current || signerIndex >= 0) ||
-		signerIndex >= 0 && findRetired(freeze.SupersedingKey) > signerIndex
-	if !isProven || member.IsFrozen || !s.canExclude() {
-		return nil, fmt.Errorf("freeze: no new conflict is proven for seat %d, or only a quorum remains", freeze.Seat)
+	signerIndex := findRetired(fence.Key)
+	isProven := fence.SupersedingKey == current && (fence.Key == current || signerIndex >= 0) ||
+		signerIndex >= 0 && findRetired(fence.SupersedingKey) > signerIndex
+	if !isProven || member.IsFenced || !s.canExclude() {
+		return nil, fmt.Errorf("fence: no new conflict is proven for seat %d, or only a quorum remains", fence.Seat)
 	}
-	return func() { member.IsFrozen = true }, nil
+	return func() { member.IsFenced = true }, nil
 }
 
 func (s *State) prepareRepaired(repaired *Repaired) (func(), error) {

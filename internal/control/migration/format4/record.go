@@ -128,7 +128,7 @@ func DeriveWeightSeed(keyVector []byte) [32]byte { return codec.ComputeDigest("w
 // getGroupRevision is the part of Subject.Revision that all shards share. It grows with each rotation and
 // rejoin, so that neither an offered update key nor a sealed record outlives a member key or a data directory.
 func (s *State) getGroupRevision() uint64 {
-	if s.isEntryBefore(3) {
+	if s.isEntryBefore(formatWithKeyTweaks) {
 		return 0
 	}
 	revision := s.Roster.Version
@@ -273,7 +273,7 @@ func (s *State) advanceUpdateKeys(record *Record) (keys [seat.Count]upke.PublicK
 }
 
 func (s *State) prepareRecord(record *Record) (func(), error) {
-	if record.isLegacy && !s.isEntryBefore(3) {
+	if record.isLegacy && !s.isEntryBefore(formatWithKeyTweaks) {
 		return nil, fmt.Errorf("the record has a format before 3, and the log has format %d", s.Format)
 	}
 	if err := s.CheckPlan(&record.Plan); err != nil {
@@ -313,7 +313,7 @@ func (s *State) prepareRecord(record *Record) (func(), error) {
 		shard.Epoch++
 		shard.ShareClaims = nil
 		shard.RecordIndex, shard.UpdateKeys, shard.RefreshedAtMS, shard.Urgency = s.Index, updateKeys, getMedian(clocks), UrgencyNone
-		if !s.isEntryBefore(3) {
+		if !s.isEntryBefore(formatWithKeyTweaks) {
 			shard.Checksums = new(record.GetChecksums())
 		}
 		s.recordEntryTime(shard.RefreshedAtMS)

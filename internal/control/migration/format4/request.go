@@ -64,13 +64,13 @@ func (s *State) ListKeys(outcome *Outcome) []keyring.Key {
 // It records the refusal of any other, so that no copy of it takes effect later.
 func (s *State) prepareRequest(request *auth.Request) (func(), error) {
 	// The decoders of the earlier formats ignored these fields.
-	if s.isEntryBefore(3) {
+	if s.isEntryBefore(formatWithKeyTweaks) {
 		request.RemoveRecoveryOwner = false
 	}
-	if s.isEntryBefore(4) {
+	if s.isEntryBefore(formatWithShareClaims) {
 		request.StepOptions = auth.StepOptions{}
 	}
-	if s.isEntryBefore(2) {
+	if s.isEntryBefore(formatWithGroupKeys) {
 		return s.prepareFormat1Request(request)
 	}
 	if request.Operation == auth.CreateKey && len(request.NewOwnerSignatures) > 0 {
@@ -83,7 +83,7 @@ func (s *State) prepareRequest(request *auth.Request) (func(), error) {
 		return nil, ErrAlreadyDecided
 	}
 	authenticate := request.Authenticate
-	if s.isEntryBefore(4) {
+	if s.isEntryBefore(formatWithShareClaims) {
 		authenticate = request.AuthenticateStatement
 	}
 	if err := authenticate(s.topology); err != nil {
@@ -91,11 +91,11 @@ func (s *State) prepareRequest(request *auth.Request) (func(), error) {
 	}
 	prepare := s.prepareAttempt
 	switch {
-	case request.Operation == auth.CreateKey && s.isEntryBefore(4):
+	case request.Operation == auth.CreateKey && s.isEntryBefore(formatWithShareClaims):
 		prepare = s.preparePlacement
 	case request.Operation == auth.CreateKey:
 		prepare = s.prepareStep
-	case !request.Operation.IsChange() && !s.isEntryBefore(4):
+	case !request.Operation.IsChange() && !s.isEntryBefore(formatWithShareClaims):
 		// Every member sees such requests, and their rejections would displace those of changes.
 		return nil, fmt.Errorf("%v is no change, so the log does not decide it", request.Operation)
 	}
@@ -138,7 +138,7 @@ func (s *State) checkAttempt(request *auth.Request) error {
 	if err := request.CheckRole(s.topology); err != nil {
 		return err
 	}
-	if err := request.CheckOwnerType(); err != nil && !s.isEntryBefore(2) {
+	if err := request.CheckOwnerType(); err != nil && !s.isEntryBefore(formatWithGroupKeys) {
 		return err
 	}
 	if request.ExpiresAtMS < s.TimeMS {

@@ -1,6 +1,6 @@
 // Package format4 is the state of a group, and the rules of its log, in the formats 1 to 4. Only package migration may import it.
 //
-// It is frozen: members have applied stored entries by these rules, so the result of State.ApplyEntry must never change.
+// It is immutable: members have applied stored entries by these rules, so the result of State.ApplyEntry must never change.
 // That also holds for each function and field of another package that it reaches. Copy such a function here before you change it.
 package format4
 
@@ -21,11 +21,21 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
+// The log formats. Each later one is named after one of the rules that it added.
+const (
+	// firstFormatVersion is the oldest format that a stored log may hold, that of release 51e2c67.
+	firstFormatVersion = 1
+	// formatWithGroupKeys is the format of release 5de5922.
+	formatWithGroupKeys = 2
+	// formatWithKeyTweaks is the format of release 6f5d503.
+	formatWithKeyTweaks = 3
+	// formatWithShareClaims is the format of release 9fe3d9d.
+	formatWithShareClaims = 4
+)
+
 const (
 	// formatVersion covers entries, snapshots and the rules of ApplyEntry.
-	formatVersion = 4
-	// firstFormatVersion is the oldest format that a stored log may hold.
-	firstFormatVersion = 1
+	formatVersion = formatWithShareClaims
 	// MaxShardCount bounds the shards of one group.
 	MaxShardCount = 4096
 )
@@ -38,7 +48,7 @@ type Seat struct {
 	// IsVacant is true from a replace order until the new machine has rejoined.
 	IsVacant  bool `cbor:"3,keyasint"`
 	IsExpired bool `cbor:"4,keyasint"`
-	IsFrozen  bool `cbor:"5,keyasint"`
+	IsFenced  bool `cbor:"5,keyasint"`
 	// ReadmitSerial is the last readmit order in effect.
 	ReadmitSerial uint64 `cbor:"6,keyasint"`
 	// SettledIndex is the index through which the member needs no entry from its peers.
@@ -312,7 +322,7 @@ func (s *State) CountFreeSlots(c curve.ID) int {
 }
 
 // GetCompactionIndex returns the index through which no member needs the log.
-// An expired or frozen seat still counts: dropping its updates would make it a lost disk.
+// An expired or fenced seat still counts: dropping its updates would make it a lost disk.
 func (s *State) GetCompactionIndex() uint64 {
 	index := s.Index
 	for _, member := range s.Seats {
@@ -326,10 +336,10 @@ func (s *State) GetCompactionIndex() uint64 {
 // needsRecords is false for a vacant seat, unless its replacement skipped the share check.
 func (m *Seat) needsRecords() bool { return !m.IsVacant || m.SettledIndex > 0 }
 
-// canExclude reports whether a quorum remains if one more seat is expired or frozen.
+// canExclude reports whether a quorum remains if one more seat is expired or fenced.
 func (s *State) canExclude() bool {
 	admitted := seat.Full.Filter(func(i seat.Index) bool {
-		return !s.Seats[i].IsExpired && !s.Seats[i].IsFrozen && !s.Seats[i].IsVacant
+		return !s.Seats[i].IsExpired && !s.Seats[i].IsFenced && !s.Seats[i].IsVacant
 	})
 	return admitted.GetSize() > seat.Threshold
 }

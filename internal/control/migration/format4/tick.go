@@ -82,11 +82,11 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 			if report.SettledIndex >= s.TickIndex {
 				member.BehindIndex, member.MissedEpochs, behind = 0, 0, behind.Without(report.Seat)
 				// A former machine can return with its log, and so without a rejoin.
-				if member.IsVacant && !s.isEntryBefore(4) {
+				if member.IsVacant && !s.isEntryBefore(formatWithShareClaims) {
 					member.IsVacant, member.SettledIndex = false, cmp.Or(member.SettledIndex, report.SettledIndex)
 				}
 				// The leader accepts the report of an expired seat only after a proof that it caught up in time.
-				member.IsExpired = member.IsExpired && s.isEntryBefore(2)
+				member.IsExpired = member.IsExpired && s.isEntryBefore(formatWithGroupKeys)
 			}
 		}
 		for i := range behind.All() {
@@ -129,11 +129,11 @@ func (s *State) setTime(timeMS int64) {
 // after one. Delays wait while the two are far apart, so that one corrupt clock cannot postpone them for good.
 func (s *State) advanceDelays(sortedClocks []int64) {
 	earliestMS, latestMS := sortedClocks[len(sortedClocks)-seat.Threshold], sortedClocks[seat.Threshold-1]
-	if s.isEntryBefore(3) {
+	if s.isEntryBefore(formatWithKeyTweaks) {
 		earliestMS, latestMS = s.TimeMS, s.TimeMS
 	}
 	if uint64(latestMS-earliestMS) <= uint64(auth.MaxLifetime.Milliseconds()) {
-		if !s.isEntryBefore(4) {
+		if !s.isEntryBefore(formatWithShareClaims) {
 			s.advanceDelayClock(earliestMS, latestMS)
 		}
 		s.postponeLateDeletions(latestMS)

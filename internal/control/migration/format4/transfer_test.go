@@ -22,19 +22,19 @@ func TestTransferAppliesOnlyInAnEntryOfFormat4(t *testing.T) {
 		draft.Operators = draft.Operators.RemoveBinding()
 		draft.Operators.Members[0].Name = "renamed"
 	})
-	rival := f.approveChange(base, func(*topology.Topology) {})
-	f.requireCommands(format4.Command{Topology: rival.Document})
-	united := signTransfer(t, handedOver, rival, f.listOperatorKeys()[1:])
+	conflicting := f.approveChange(base, func(*topology.Topology) {})
+	f.requireCommands(format4.Command{Topology: conflicting.Document})
+	united := signTransfer(t, handedOver, conflicting, f.listOperatorKeys()[1:])
 
-	for index, expected := range []*topology.Signed{rival, united} {
+	for index, expected := range []*topology.Signed{conflicting, united} {
 		f.State.ApplyEntry(codec.Marshal(format4.Entry{Format: 3 + index, Commands: []format4.Command{{Topology: united.Document}}}), [32]byte{})
 		require.Equal(t, expected.Version, f.State.GetTopologyVersion())
 		require.Equal(t, expected.Authority, f.State.Roster.Authority)
 	}
 }
 
-// signTransfer returns the successor of kept as release 9fe3d9d signs it for the holders of rival, which has one handover.
-func signTransfer(t *testing.T, kept, rival *topology.Signed, keys []ed25519.PrivateKey) *topology.Signed {
+// signTransfer returns the successor of kept as release 9fe3d9d signs it for the holders of conflicting, which has one handover.
+func signTransfer(t *testing.T, kept, conflicting *topology.Signed, keys []ed25519.PrivateKey) *topology.Signed {
 	signDigest := func(digest [32]byte) (signatures []topology.Signature) {
 		for _, key := range keys {
 			signatures = append(signatures, topology.Signature{PublicKey: roster.GetPublicKey(key), Bytes: ed25519.Sign(key, digest[:])})
@@ -48,8 +48,8 @@ func signTransfer(t *testing.T, kept, rival *topology.Signed, keys []ed25519.Pri
 	}
 	draft, target := kept.DraftSuccessor(), kept.Authority.ChainDigest
 	draft.Root, draft.Parent = topology.Root{}, topology.ID{}
-	draft.Transfers = []topology.Transfer{{LastHandover: topology.LastHandover{Operators: rival.Operators, AfterVersion: rival.Root.AfterVersion}, Version: rival.Version, TargetDigest: target}}
-	digest := codec.ComputeDigest("authority-transfer", kept.GetRootKey(), kept.ClusterID, rival.Authority.ChainDigest, rival.Version, target)
+	draft.Transfers = []topology.Transfer{{LastHandover: topology.LastHandover{Operators: conflicting.Operators, AfterVersion: conflicting.Root.AfterVersion}, Version: conflicting.Version, TargetDigest: target}}
+	digest := codec.ComputeDigest("authority-transfer", kept.GetRootKey(), kept.ClusterID, conflicting.Authority.ChainDigest, conflicting.Version, target)
 	var envelope map[string]json.RawMessage
 	require.NoError(t, json.Unmarshal(kept.Document, &envelope))
 	envelope["topology"], envelope["transfer_approvals"] = encodeJSON(draft), encodeJSON(map[roster.Key][]topology.Signature{digest: signDigest(digest)})

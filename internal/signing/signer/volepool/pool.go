@@ -189,7 +189,7 @@ func (p *Pool) resetLinkLocked(peer seat.Index) {
 	p.sendMessageLocked(peer, kindHello, exchangeName{}, nil)
 }
 
-// resetUnauthorizedLinksLocked covers the seats that have been frozen, have expired, or are being replaced.
+// resetUnauthorizedLinksLocked covers the seats that have been fenced, have expired, or are being replaced.
 func (p *Pool) resetUnauthorizedLinksLocked() {
 	authorized := p.host.Ring.GetAuthorizedPeers() & p.getPeers()
 	for peer := range (p.authorized &^ authorized).All() {

@@ -66,7 +66,7 @@ func TestOrderRecoversAGroupThatLostFourOrMoreLogs(t *testing.T) {
 			}
 			c.requireRecovery()
 			require.Zero(t, c.Marks[markMissingShard])
-			require.Zero(t, c.Marks[markFreeze])
+			require.Zero(t, c.Marks[markFence])
 			require.Equal(t, created.ID, c.Nodes[0].RequireCall(c.AuthorizeRequest(*request)).Keys[0].ID)
 			require.GreaterOrEqual(t, int(c.Nodes[0].CreateKeys(keyid.Ed25519, 1)[0].ID.Shard), shardCount)
 			c.Nodes[0].RefreshKey(c.keyID)
@@ -170,7 +170,7 @@ func TestAdoptionDestroysNoShareOfALostRefresh(t *testing.T) {
 	leader.RequireSignature(c.keyID)
 }
 
-func TestUncertifiedRejoinOfAnEarlierStartFreezesNoSeat(t *testing.T) {
+func TestUncertifiedRejoinOfAnEarlierStartFencesNoSeat(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
 	followers := c.listFollowers()
 	lost, isProposed := followers[:4], false
@@ -189,12 +189,12 @@ func TestUncertifiedRejoinOfAnEarlierStartFreezesNoSeat(t *testing.T) {
 	c.orderAdoption(c.deleteLogs(lost...), lost[0])
 	c.AdvanceTime(recoveryTimeout)
 	require.Positive(t, c.Marks[markRejoin])
-	require.NotEqual(t, member.StateFrozen, lost[0].GetState())
+	require.NotEqual(t, member.StateFenced, lost[0].GetState())
 
 	// That entry has ended the incarnation of the fourth voter, so the group needs a second order.
 	c.orderAdoption(c.requireAdoptionRemedy(lost...), lost...)
 	c.requireRecovery()
-	require.Zero(t, c.Marks[markFreeze])
+	require.Zero(t, c.Marks[markFence])
 }
 
 // The first adopters make 4 logs, which cannot certify a rejoin while they wait for the absent member.

@@ -83,8 +83,8 @@ func TestAcceptedCandidateIsCertifiedWithoutTheOperator(t *testing.T) {
 	c.requireRecovery()
 }
 
-// signRivalOrders returns two documents that continue the present one.
-func (c *cluster) signRivalOrders(first, second func()) (documents [2]*topology.Signed) {
+// signConflictingOrders returns two documents that continue the present one.
+func (c *cluster) signConflictingOrders(first, second func()) (documents [2]*topology.Signed) {
 	base := c.Topology
 	for i, sign := range []func(){first, second} {
 		c.Topology = base
@@ -104,7 +104,7 @@ func TestLogDecidesBetweenTwoReplacements(t *testing.T) {
 		c.ReplaceMachine(index).Kill()
 		machines = append(machines, c.Nodes[index])
 	}
-	documents := c.signRivalOrders(replaceMachine, replaceMachine)
+	documents := c.signConflictingOrders(replaceMachine, replaceMachine)
 	for i, document := range documents {
 		require.NoError(t, followers[1+i].Member.AdoptTopology(document.Document))
 	}

@@ -157,7 +157,7 @@ func TestOriginalDoesNotVoteAfterItsCopyHasRejoined(t *testing.T) {
 	startNodes(c.Nodes[:4]...)
 	c.AdvanceTime(5 * time.Second)
 	require.Error(t, c.Nodes[0].RunCall(c.NewSignRequest(c.keyID)).Err)
-	require.Equal(t, member.StateFrozen, node.GetState())
+	require.Equal(t, member.StateFenced, node.GetState())
 }
 
 func TestOriginalStaysOutdatedAfterAKillAtEveryWriteOfTheCopysStart(t *testing.T) {

@@ -151,7 +151,7 @@ func TestReplacementOfALostMachinePostponesNoRefresh(t *testing.T) {
 }
 
 // The former machine has passed its restart check when it replays the rejoin of its successor.
-func TestRejoinOfASuccessorFreezesNoFormerMachine(t *testing.T) {
+func TestRejoinOfASuccessorFencesNoFormerMachine(t *testing.T) {
 	c := startUncheckedCluster(t)
 	formerKey := c.Nodes[0].GetStatus().Roster.Keys[5]
 	// An absent member prevents the compaction.
@@ -170,7 +170,7 @@ func TestRejoinOfASuccessorFreezesNoFormerMachine(t *testing.T) {
 	c.Nodes[5] = former
 	former.Resume()
 	c.AdvanceTime(recoveryTimeout)
-	require.False(t, c.GetCertifiedState().Seats[5].IsFrozen)
+	require.False(t, c.GetCertifiedState().Seats[5].IsFenced)
 	c.waitForState(former, member.StateCurrent)
 	c.requireSignatureBy(getSeats(c.Nodes[2:6]...), c.keyID)
 }

@@ -42,7 +42,7 @@ const (
 const (
 	markRejoin       = "rejoin certified"
 	markExpiry       = "seat expired"
-	markFreeze       = "seat frozen"
+	markFence        = "seat frozen"
 	markMissingShard = "log: the shard needs repair"
 )
 

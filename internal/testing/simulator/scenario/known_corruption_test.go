@@ -155,18 +155,18 @@ func TestCorruptMemberCannotHaltRefreshWithAFalseConflict(t *testing.T) {
 	testenv.ExpectFailure(t, "A corrupt member halts refresh and changes", func(t require.TestingT) { require.True(t, isRefreshedBesideConflict) })
 }
 
-func TestReplacedMemberKeyCannotFreezeItsSeat(t *testing.T) {
+func TestReplacedMemberKeyCannotFenceItsSeat(t *testing.T) {
 	c := startUncheckedCluster(t)
 	leader, followers := c.GetLeader(), c.listFollowers()
 	target, sender := followers[0], followers[1]
 	replacedKey := getMemberKey(target)
 	leader.RefreshKey(c.keyID)
 	c.WaitForConvergence(recoveryTimeout)
-	freeze := &groupstate.Freeze{Seat: target.Seat, Key: roster.GetPublicKey(replacedKey), SupersedingKey: roster.GetPublicKey(getMemberKey(target))}
-	require.NotEqual(t, freeze.Key, freeze.SupersedingKey)
-	digest := freeze.ComputeDigest(c.GetScope())
-	freeze.Signature = ed25519.Sign(replacedKey, digest[:])
-	c.ForgeMessage(sender, leader, getMemberKey(sender), member.Message{Freeze: freeze})
+	fence := &groupstate.Fence{Seat: target.Seat, Key: roster.GetPublicKey(replacedKey), SupersedingKey: roster.GetPublicKey(getMemberKey(target))}
+	require.NotEqual(t, fence.Key, fence.SupersedingKey)
+	digest := fence.ComputeDigest(c.GetScope())
+	fence.Signature = ed25519.Sign(replacedKey, digest[:])
+	c.ForgeMessage(sender, leader, getMemberKey(sender), member.Message{Fence: fence})
 	c.AdvanceTime(5 * time.Second)
 	state := target.GetState()
 	testenv.ExpectLimit(t, "A replaced member key freezes its seat", func(t require.TestingT) { require.Equal(t, member.StateCurrent, state) })

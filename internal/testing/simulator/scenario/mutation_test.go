@@ -60,12 +60,12 @@ func (c *cluster) runWithFirstPackets(visit func(kind string, p simulator.Packet
 	c.runEveryProtocol()
 	c.startLookup(c.GetLeader(), "unused")
 
-	// Only a conflict makes a member send a Freeze. This one names no superseding key.
+	// Only a conflict makes a member send a Fence. This one names no superseding key.
 	sender := c.listFollowers()[0]
 	key := c.GetCertifiedState().Roster.Keys[sender.Seat]
-	freeze := simulator.Packet{From: sender, To: c.GetLeader()}
-	freeze.SetMessage(&member.Message{Format: member.WireFormat, Freeze: &groupstate.Freeze{Seat: sender.Seat, Key: key, Signature: make([]byte, 64)}})
-	c.Intercept(&freeze)
+	fence := simulator.Packet{From: sender, To: c.GetLeader()}
+	fence.SetMessage(&member.Message{Format: member.WireFormat, Fence: &groupstate.Fence{Seat: sender.Seat, Key: key, Signature: make([]byte, 64)}})
+	c.Intercept(&fence)
 	// Only a stop or a storage error causes this notice.
 	closed := simulator.Packet{From: sender, To: c.GetLeader(), ProvenKeys: []roster.Key{key}}
 	closed.SetMessage(&member.Message{Format: member.WireFormat, TopologyVersion: c.Topology.ApprovedID.Version, OrderDigest: c.Topology.OrderDigest, IsClosed: true})

@@ -18,7 +18,7 @@ import (
 
 var candidateSeedCount = flag.Uint64("candidate-seeds", 3, "the number of seeds of TestRandomFaultsCertifyOneCandidatePerVersion")
 
-// candidateRun gives random members one of several rival candidates for each version.
+// candidateRun gives random members one of several conflicting candidates for each version.
 type candidateRun struct {
 	*cluster
 	random *rand.Rand
@@ -55,7 +55,7 @@ func (r *candidateRun) certifyNextVersion() {
 		maxAbsence := time.Duration(200+r.random.IntN(3)) * time.Hour
 		candidate = r.ProposeTopology(r.drawSeats(1), func(next *topology.Topology) { next.Settings.MaxAbsenceMS = maxAbsence.Milliseconds() })
 	}
-	// Without signatures, the accepted candidate stays open for its rivals.
+	// Without signatures, the accepted candidate stays open for conflicting ones.
 	lossChance := []float64{0.5, 1}[r.random.IntN(2)]
 	r.interceptMessages(func(packet *simulator.Packet, message *member.Message) bool {
 		if message.CandidateSignature != nil && corrupt.Has(packet.From.Seat) {

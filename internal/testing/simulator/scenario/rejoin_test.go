@@ -140,18 +140,18 @@ func TestCopiedKeyCannotRejoinBesideTheLiveMember(t *testing.T) {
 	}
 }
 
-// requireFreezeAndReplacement requires the alert and the refusal of both machines, and heals the seat.
-func (c *cluster) requireFreezeAndReplacement(target *simulator.Node, thiefKey roster.Key) {
+// requireFenceAndReplacement requires the alert and the refusal of both machines, and heals the seat.
+func (c *cluster) requireFenceAndReplacement(target *simulator.Node, thiefKey roster.Key) {
 	observer := c.Nodes[(target.Seat+1)%seat.Count]
-	c.WaitUntil(recoveryTimeout, "the alert", func() bool { return hasAlert(observer, member.AlertMemberSuperseded) && c.Marks[markFreeze] > 0 })
+	c.WaitUntil(recoveryTimeout, "the alert", func() bool { return hasAlert(observer, member.AlertMemberSuperseded) && c.Marks[markFence] > 0 })
 	c.AdvanceTime(time.Second)
 	require.False(c.t, observer.Ring.IsPeerAuthorized(target.Seat, []roster.Key{thiefKey}))
-	require.Equal(c.t, member.StateFrozen, target.GetState())
+	require.Equal(c.t, member.StateFenced, target.GetState())
 	c.ReplaceMachine(target.Seat).Kill()
 	c.requireRecovery()
 }
 
-func TestRejoinBehindAPartitionFreezesTheSeat(t *testing.T) {
+func TestRejoinBehindAPartitionFencesTheSeat(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
 	target := c.listFollowers()[0]
 	c.Intercept = func(p *simulator.Packet) bool { return p.From != target && p.To != target }
@@ -160,10 +160,10 @@ func TestRejoinBehindAPartitionFreezesTheSeat(t *testing.T) {
 	thiefKey := roster.GetPublicKey(getMemberKey(clone))
 	clone.Kill()
 	c.Intercept = nil
-	c.requireFreezeAndReplacement(target, thiefKey)
+	c.requireFenceAndReplacement(target, thiefKey)
 }
 
-func TestRotationByAThiefFreezesTheSeat(t *testing.T) {
+func TestRotationByAThiefFencesTheSeat(t *testing.T) {
 	c := startCluster(t, pacedSettings)
 	target := c.listFollowers()[0]
 	c.AdvanceTime(pacedCycle / 2)
@@ -174,7 +174,7 @@ func TestRotationByAThiefFreezesTheSeat(t *testing.T) {
 	digest := rotation.ComputeDigest(c.GetScope(), c.GetCertifiedState().KeyAnchors[target.Seat])
 	rotation.Signature = ed25519.Sign(stolenKey, digest[:])
 	c.ForgeMessage(target, c.GetLeader(), stolenKey, member.Message{Command: &groupstate.Command{Rotation: rotation}})
-	c.requireFreezeAndReplacement(target, rotation.NewKey)
+	c.requireFenceAndReplacement(target, rotation.NewKey)
 }
 
 // A copy of memory contains the boot ID, and the TLS certificate outlives every member key.

@@ -65,7 +65,7 @@ func TestLeaderNamesTheWithdrawalThatReturnsTheFourthShare(t *testing.T) {
 	c.AdvanceTime(2 * time.Second)
 	c.Intercept = nil
 	c.AdvanceTime(recoveryTimeout - 2*time.Second)
-	require.Equal(t, member.StateFrozen, restored.GetState())
+	require.Equal(t, member.StateFenced, restored.GetState())
 	require.Contains(t, c.GetLeader().GetStatus().Remedy, "`dilmun node replace 5 --withdraw`")
 
 	// A leader that waits for a repair, beside only 3 logs, has the same remedy.

@@ -18,7 +18,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
-// runEveryProtocol makes the members send every kind of message but Freeze. It
+// runEveryProtocol makes the members send every kind of message but Fence. It
 // leaves c.Intercept in place, and ends with one rotation of every member key.
 func (c *cluster) runEveryProtocol() {
 	c.t.Helper()

@@ -265,7 +265,7 @@ func TestFalseClaimsOfOnePeerSilenceNobody(t *testing.T) {
 			}
 			honest[0].RequestEpoch(c.keyID)
 			c.requireSignatureBy(getSeats(honest[:4]...), c.keyID)
-			require.Zero(t, c.Marks[markFreeze]+c.Marks[markRejoin])
+			require.Zero(t, c.Marks[markFence]+c.Marks[markRejoin])
 		})
 	}
 }

@@ -28,7 +28,7 @@ func (c *cluster) commitAsLeader(command groupstate.Command) {
 }
 
 // The leader claims the next incarnation, keeps the command that the member signs for it, and lets that attempt time out.
-func TestCorruptLeaderFreezesNoSeatWithTheRejoinOfAnEarlierAttempt(t *testing.T) {
+func TestCorruptLeaderFencesNoSeatWithTheRejoinOfAnEarlierAttempt(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
 	corrupt, target := c.GetLeader(), c.listFollowers()[0]
 	var withheld *groupstate.Rejoin

@@ -1,4 +1,4 @@
-package vault
+package sharestore
 
 import "slices"
 

@@ -1,4 +1,4 @@
-// Package vault brings a member's secret shares to the epochs of the public state.
+// Package sharestore brings a member's secret shares to the epochs of the public state.
 //
 // It is the only writer of shard files and of the key ring's shares. Each step
 // is one atomic file replacement and is derived from the files and the log
@@ -6,7 +6,7 @@
 //
 // Secrets are handled only inside erase.Call, which the callers of ReadShard, LoadShard and
 // OfferUpdateKey must have entered.
-package vault
+package sharestore
 
 import (
 	"bytes"
@@ -52,8 +52,8 @@ type localShard struct {
 	updateKey upke.PublicKey
 }
 
-// Vault tracks each shard of the state as current, pending or missing.
-type Vault struct {
+// Store tracks each shard of the state as current, pending or missing.
+type Store struct {
 	Config
 	// local is indexed by shard, and has no element for the shards beyond the last file.
 	local []localShard
@@ -70,185 +70,185 @@ type Vault struct {
 }
 
 // Open reads the shard files and gives the current ones to the key ring.
-func Open(config Config) *Vault {
-	v := &Vault{Config: config, held: map[uint32]time.Duration{}}
-	erase.Call(v.readShards)
-	return v
+func Open(config Config) *Store {
+	s := &Store{Config: config, held: map[uint32]time.Duration{}}
+	erase.Call(s.readShards)
+	return s
 }
 
-func (v *Vault) readShards() {
-	for i, shard := range v.State.Shards {
+func (s *Store) readShards() {
+	for i, shard := range s.State.Shards {
 		number := uint32(i)
-		secrets, err := v.ReadShard(number)
+		secrets, err := s.ReadShard(number)
 		if err != nil {
 			continue
 		}
-		v.publishShard(number, secrets)
+		s.publishShard(number, secrets)
 		if secrets.Epoch != shard.Epoch {
-			v.pending.addShard(number)
-			v.Ring.DropShares(number)
+			s.pending.addShard(number)
+			s.Ring.DropShares(number)
 		}
 		secrets.Erase()
 	}
 }
 
 // Close zeroes the shares in the key ring. It first rewrites the files that were lost since their last scrub, including that of a key generation.
-func (v *Vault) Close() {
+func (s *Store) Close() {
 	erase.Call(func() {
-		for number := range uint32(len(v.State.Shards) + 1) {
+		for number := range uint32(len(s.State.Shards) + 1) {
 			// After an error, the next Open finds the shard missing.
-			_ = v.checkFile(number)
-			v.Ring.DropShares(number)
+			_ = s.checkFile(number)
+			s.Ring.DropShares(number)
 		}
 	})
 }
 
 // ReadShard reads a shard file. A lost, damaged or foreign file marks an existing shard as missing.
-func (v *Vault) ReadShard(number uint32) (*shardstore.Shard, error) {
-	secrets, err := v.Shards.Load(number)
+func (s *Store) ReadShard(number uint32) (*shardstore.Shard, error) {
+	secrets, err := s.Shards.Load(number)
 	if shardstore.IsLost(err) {
-		secrets, err = v.restoreShard(number, err)
+		secrets, err = s.restoreShard(number, err)
 	}
 	// Unless the log has its update key, a file of the current epoch may be from a discarded branch of the log.
-	if shard := v.State.GetShard(number); err == nil && shard != nil && secrets.Epoch == shard.Epoch && shard.Checksums != nil && !v.isRegistered(shard, secrets) {
-		if err = v.verifyShares(shard, *shard.Checksums, secrets); err != nil {
+	if shard := s.State.GetShard(number); err == nil && shard != nil && secrets.Epoch == shard.Epoch && shard.Checksums != nil && !s.isRegistered(shard, secrets) {
+		if err = s.verifyShares(shard, *shard.Checksums, secrets); err != nil {
 			secrets.Erase()
 			secrets, err = nil, fmt.Errorf("%w: %w", shardstore.ErrCorrupt, err)
 		}
 	}
 	if err != nil && !shardstore.IsLost(err) {
-		v.Log.RecordError(err)
-	} else if err != nil && v.State.GetShard(number) != nil {
-		v.markMissing(number, err)
+		s.Log.RecordError(err)
+	} else if err != nil && s.State.GetShard(number) != nil {
+		s.markMissing(number, err)
 	}
 	return secrets, err
 }
 
 // isRegistered reports whether the log has the update key of secrets. That key depends on every record.
-func (v *Vault) isRegistered(shard *groupstate.Shard, secrets *shardstore.Shard) bool {
-	return upke.PrivateKey(secrets.UpdateKey).GetPublicKey() == shard.UpdateKeys[v.Seat]
+func (s *Store) isRegistered(shard *groupstate.Shard, secrets *shardstore.Shard) bool {
+	return upke.PrivateKey(secrets.UpdateKey).GetPublicKey() == shard.UpdateKeys[s.Seat]
 }
 
-func (v *Vault) getLocal(number uint32) localShard {
-	if int(number) >= len(v.local) {
+func (s *Store) getLocal(number uint32) localShard {
+	if int(number) >= len(s.local) {
 		return localShard{}
 	}
-	return v.local[number]
+	return s.local[number]
 }
 
 // markMissing keeps the file: a share that opens is replaced only by a verified one.
-func (v *Vault) markMissing(number uint32, cause error) {
-	if !v.missing.hasShard(number) {
-		v.Logger.Warn("the shard needs repair", "shard", number, "cause", cause)
+func (s *Store) markMissing(number uint32, cause error) {
+	if !s.missing.hasShard(number) {
+		s.Logger.Warn("the shard needs repair", "shard", number, "cause", cause)
 	}
-	v.missing.addShard(number)
-	v.pending.removeShard(number)
-	v.Ring.DropShares(number)
+	s.missing.addShard(number)
+	s.pending.removeShard(number)
+	s.Ring.DropShares(number)
 }
 
 // publishShard records the summary of a shard, and signs with it if it is current.
-func (v *Vault) publishShard(number uint32, secrets *shardstore.Shard) {
-	for len(v.local) <= int(number) {
-		v.local = append(v.local, localShard{})
+func (s *Store) publishShard(number uint32, secrets *shardstore.Shard) {
+	for len(s.local) <= int(number) {
+		s.local = append(s.local, localShard{})
 	}
-	v.local[number] = localShard{hasFile: true, epoch: secrets.Epoch, updateKey: upke.PrivateKey(secrets.UpdateKey).GetPublicKey()}
-	v.comparedOverview = nil
-	if secrets.Epoch == v.State.Shards[number].Epoch {
-		v.Ring.InstallShares(number, secrets.Epoch, secrets.Shares)
-		v.pending.removeShard(number)
-		v.missing.removeShard(number)
+	s.local[number] = localShard{hasFile: true, epoch: secrets.Epoch, updateKey: upke.PrivateKey(secrets.UpdateKey).GetPublicKey()}
+	s.comparedOverview = nil
+	if secrets.Epoch == s.State.Shards[number].Epoch {
+		s.Ring.InstallShares(number, secrets.Epoch, secrets.Shares)
+		s.pending.removeShard(number)
+		s.missing.removeShard(number)
 	}
 }
 
 // ReplaceShard switches signing to verified secrets, stores them and erases the
 // previous ones. The member acknowledges nothing if the store fails.
-func (v *Vault) ReplaceShard(number uint32, secrets *shardstore.Shard) {
+func (s *Store) ReplaceShard(number uint32, secrets *shardstore.Shard) {
 	erase.Call(func() {
-		v.publishShard(number, secrets)
-		if !v.saveShard(number, secrets) {
+		s.publishShard(number, secrets)
+		if !s.saveShard(number, secrets) {
 			// restoreShard must not store them under the previous epoch's sealing key.
-			v.Ring.DropShares(number)
+			s.Ring.DropShares(number)
 		}
 	})
 }
 
 // saveShard reports whether it has stored secrets. It stores nothing after a storage
 // error, because secrets may then derive from a failed read.
-func (v *Vault) saveShard(number uint32, secrets *shardstore.Shard) bool {
-	if !v.Log.HasFailed() {
-		v.Log.RecordError(v.Shards.Save(number, secrets))
+func (s *Store) saveShard(number uint32, secrets *shardstore.Shard) bool {
+	if !s.Log.HasFailed() {
+		s.Log.RecordError(s.Shards.Save(number, secrets))
 	}
-	return !v.Log.HasFailed()
+	return !s.Log.HasFailed()
 }
 
 // ObserveRecord reports that the state has moved a shard to its next epoch. If
 // ApplyNextShard follows at once, the old shares serve until then; otherwise they stop now.
-func (v *Vault) ObserveRecord(number uint32, isApplyImminent bool) {
+func (s *Store) ObserveRecord(number uint32, isApplyImminent bool) {
 	// A file is ahead of the log if the member lost its log after it had applied this record.
-	if v.missing.hasShard(number) && v.getLocal(number).epoch < v.State.Shards[number].Epoch {
+	if s.missing.hasShard(number) && s.getLocal(number).epoch < s.State.Shards[number].Epoch {
 		return
 	}
-	v.missing.removeShard(number)
-	delete(v.held, number)
-	if v.pending.hasShard(number) || !isApplyImminent {
-		v.Ring.DropShares(number)
+	s.missing.removeShard(number)
+	delete(s.held, number)
+	if s.pending.hasShard(number) || !isApplyImminent {
+		s.Ring.DropShares(number)
 	}
-	v.pending.addShard(number)
+	s.pending.addShard(number)
 }
 
 // IsSettled reports whether every record that can be applied has been.
-func (v *Vault) IsSettled() bool { return len(v.pending) == 0 }
+func (s *Store) IsSettled() bool { return len(s.pending) == 0 }
 
 // IsCurrent reports whether the member holds the shard's current epoch.
-func (v *Vault) IsCurrent(number uint32) bool {
-	return v.State.GetShard(number) != nil && !v.pending.hasShard(number) && !v.missing.hasShard(number)
+func (s *Store) IsCurrent(number uint32) bool {
+	return s.State.GetShard(number) != nil && !s.pending.hasShard(number) && !s.missing.hasShard(number)
 }
 
 // IsMissing reports whether the shard needs repair.
-func (v *Vault) IsMissing(number uint32) bool { return v.missing.hasShard(number) }
+func (s *Store) IsMissing(number uint32) bool { return s.missing.hasShard(number) }
 
 // HasMissing reports whether any shard needs repair.
-func (v *Vault) HasMissing() bool { return len(v.missing) > 0 }
+func (s *Store) HasMissing() bool { return len(s.missing) > 0 }
 
 // ListMissing returns the shards that need repair, in ascending order.
-func (v *Vault) ListMissing() []uint32 { return slices.Clone(v.missing) }
+func (s *Store) ListMissing() []uint32 { return slices.Clone(s.missing) }
 
 // ListUnregistered returns the current shards whose update key the log does not
 // have. They were repaired, and could not yet follow a refresh in the member's absence.
-func (v *Vault) ListUnregistered() []uint32 {
-	if overview := v.State.GetShardOverview(); overview != v.comparedOverview {
-		v.comparedOverview, v.foreignKeys = overview, v.foreignKeys[:0]
-		for i, shard := range v.State.Shards {
-			if number := uint32(i); v.getLocal(number).updateKey != shard.UpdateKeys[v.Seat] {
-				v.foreignKeys = append(v.foreignKeys, number)
+func (s *Store) ListUnregistered() []uint32 {
+	if overview := s.State.GetShardOverview(); overview != s.comparedOverview {
+		s.comparedOverview, s.foreignKeys = overview, s.foreignKeys[:0]
+		for i, shard := range s.State.Shards {
+			if number := uint32(i); s.getLocal(number).updateKey != shard.UpdateKeys[s.Seat] {
+				s.foreignKeys = append(s.foreignKeys, number)
 			}
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(v.foreignKeys), func(number uint32) bool { return !v.IsCurrent(number) })
+	return slices.DeleteFunc(slices.Clone(s.foreignKeys), func(number uint32) bool { return !s.IsCurrent(number) })
 }
 
 // GetUpdateKey returns the standing update key of a current shard.
-func (v *Vault) GetUpdateKey(number uint32) upke.PublicKey { return v.getLocal(number).updateKey }
+func (s *Store) GetUpdateKey(number uint32) upke.PublicKey { return s.getLocal(number).updateKey }
 
-func (v *Vault) getLag(number uint32) uint64 {
-	epoch := v.State.Shards[number].Epoch
-	return epoch - min(epoch, v.getLocal(number).epoch)
+func (s *Store) getLag(number uint32) uint64 {
+	epoch := s.State.Shards[number].Epoch
+	return epoch - min(epoch, s.getLocal(number).epoch)
 }
 
 // CountPendingEpochs returns the number of records to apply, without those of held shards.
-func (v *Vault) CountPendingEpochs() int {
+func (s *Store) CountPendingEpochs() int {
 	count := 0
-	for _, number := range v.pending {
-		if !v.isHeld(number) {
-			count += int(v.getLag(number))
+	for _, number := range s.pending {
+		if !s.isHeld(number) {
+			count += int(s.getLag(number))
 		}
 	}
 	return count
 }
 
 // LoadShard returns a copy of a shard's secrets at the subject's epoch.
-func (v *Vault) LoadShard(subject groupstate.Subject) (*shardstore.Shard, error) {
-	secrets, err := v.ReadShard(subject.Shard)
+func (s *Store) LoadShard(subject groupstate.Subject) (*shardstore.Shard, error) {
+	secrets, err := s.ReadShard(subject.Shard)
 	if err == nil && secrets.Epoch != subject.Epoch {
 		secrets.Erase()
 		return nil, fmt.Errorf("shard %d is not at epoch %d", subject.Shard, subject.Epoch)
@@ -257,14 +257,14 @@ func (v *Vault) LoadShard(subject groupstate.Subject) (*shardstore.Shard, error)
 }
 
 // OfferUpdateKey implements exchange.ParticipantHost.
-func (v *Vault) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error) {
-	if v.missing.hasShard(subject.Shard) || v.pending.hasShard(subject.Shard) && v.getLag(subject.Shard) > 1 {
+func (s *Store) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error) {
+	if s.missing.hasShard(subject.Shard) || s.pending.hasShard(subject.Shard) && s.getLag(subject.Shard) > 1 {
 		return upke.PublicKey{}, fmt.Errorf("shard %d awaits repair or catch-up", subject.Shard)
 	}
-	if v.State.CheckSubject(subject) != nil || v.pending.hasShard(subject.Shard) {
+	if s.State.CheckSubject(subject) != nil || s.pending.hasShard(subject.Shard) {
 		return upke.PublicKey{}, exchange.ErrNotReady
 	}
-	secrets, err := v.LoadShard(subject)
+	secrets, err := s.LoadShard(subject)
 	if subject.IsKeygen() && shardstore.IsLost(err) {
 		secrets, err = &shardstore.Shard{}, nil
 	}
@@ -274,34 +274,34 @@ func (v *Vault) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, erro
 	defer secrets.Erase()
 	// A record of an earlier revision cannot take effect any more, so nothing needs its key.
 	var offerRevision uint64
-	v.Log.LoadRow(grouplog.TableOfferRevisions, uint64(subject.Shard), &offerRevision)
+	s.Log.LoadRow(grouplog.TableOfferRevisions, uint64(subject.Shard), &offerRevision)
 	if secrets.OfferedKey == [32]byte{} || offerRevision != subject.Revision {
 		secrets.OfferedKey = upke.GenerateKey()
-		if !v.saveShard(subject.Shard, secrets) {
+		if !s.saveShard(subject.Shard, secrets) {
 			return upke.PublicKey{}, fmt.Errorf("the update key for shard %d was not stored, because the storage has failed", subject.Shard)
 		}
 		// The row is durable before the offer is sent.
 		if offerRevision != subject.Revision {
-			v.Log.PutRow(grouplog.TableOfferRevisions, uint64(subject.Shard), codec.Marshal(subject.Revision))
+			s.Log.PutRow(grouplog.TableOfferRevisions, uint64(subject.Shard), codec.Marshal(subject.Revision))
 		}
-		v.Ring.PrepareShard(subject.Shard)
+		s.Ring.PrepareShard(subject.Shard)
 	}
 	return upke.PrivateKey(secrets.OfferedKey).GetPublicKey(), nil
 }
 
 // ApplyNextShard applies the records of the pending shard that has the fewest, so that a running refresh
 // does not wait for a catch-up. If that has several, a further shard uses the core that cannot sign meanwhile.
-func (v *Vault) ApplyNextShard() {
-	numbers := slices.DeleteFunc(slices.Clone(v.pending), v.isHeld)
+func (s *Store) ApplyNextShard() {
+	numbers := slices.DeleteFunc(slices.Clone(s.pending), s.isHeld)
 	if len(numbers) == 0 {
 		return
 	}
-	slices.SortStableFunc(numbers, func(a, b uint32) int { return cmp.Compare(v.getLag(a), v.getLag(b)) })
+	slices.SortStableFunc(numbers, func(a, b uint32) int { return cmp.Compare(s.getLag(a), s.getLag(b)) })
 	count := 1
-	if v.getLag(numbers[0]) > 1 {
+	if s.getLag(numbers[0]) > 1 {
 		count = min(len(numbers), maxShardsPerStep)
 	}
-	erase.Call(func() { v.advanceShards(numbers[:count]) })
+	erase.Call(func() { s.advanceShards(numbers[:count]) })
 }
 
 // shardUpdate holds a shard's secrets and the records that follow them.
@@ -312,45 +312,45 @@ type shardUpdate struct {
 	err     error
 }
 
-func (v *Vault) advanceShards(numbers []uint32) {
+func (s *Store) advanceShards(numbers []uint32) {
 	var updates []shardUpdate
 	for _, number := range numbers {
-		secrets, err := v.ReadShard(number)
+		secrets, err := s.ReadShard(number)
 		if err != nil {
 			continue
 		}
 		defer secrets.Erase()
 		// ReadShard has compared an unregistered file with the checksums.
-		if shard := v.State.Shards[number]; secrets.Epoch == shard.Epoch && (shard.Checksums != nil || v.isRegistered(shard, secrets)) {
-			v.publishShard(number, secrets)
-		} else if records, err := v.ListRecords(shard, secrets.Epoch, maxEpochsPerStep); err != nil {
-			v.markMissing(number, err)
+		if shard := s.State.Shards[number]; secrets.Epoch == shard.Epoch && (shard.Checksums != nil || s.isRegistered(shard, secrets)) {
+			s.publishShard(number, secrets)
+		} else if records, err := s.ListRecords(shard, secrets.Epoch, maxEpochsPerStep); err != nil {
+			s.markMissing(number, err)
 		} else {
 			updates = append(updates, shardUpdate{number: number, secrets: secrets, records: records})
 		}
 	}
 	processors.RunInParallel(len(updates), func(i int) {
 		u := &updates[i]
-		erase.Call(func() { u.err = v.applyRecords(v.State.Shards[u.number], u.records, u.secrets) })
+		erase.Call(func() { u.err = s.applyRecords(s.State.Shards[u.number], u.records, u.secrets) })
 	})
 	for _, u := range updates {
 		if u.err != nil {
-			v.markMissing(u.number, u.err)
+			s.markMissing(u.number, u.err)
 			continue
 		}
-		v.ReplaceShard(u.number, u.secrets)
-		v.AppliedEpochs += uint64(len(u.records))
+		s.ReplaceShard(u.number, u.secrets)
+		s.AppliedEpochs += uint64(len(u.records))
 	}
 }
 
 // applyRecords applies records to secrets in memory, and verifies the result. It changes nothing else.
-func (v *Vault) applyRecords(shard *groupstate.Shard, records []*groupstate.Record, secrets *shardstore.Shard) error {
+func (s *Store) applyRecords(shard *groupstate.Shard, records []*groupstate.Record, secrets *shardstore.Shard) error {
 	for _, record := range records {
 		key := secrets.UpdateKey
-		if record.Plan.Participants.Has(v.Seat) {
+		if record.Plan.Participants.Has(s.Seat) {
 			key = secrets.OfferedKey
 		}
-		shares, nextKey, err := exchange.ApplyRecord(v.State, v.Seat, record, key, secrets.Shares)
+		shares, nextKey, err := exchange.ApplyRecord(s.State, s.Seat, record, key, secrets.Shares)
 		clear(key[:])
 		if err != nil {
 			return fmt.Errorf("record for epoch %d: %w", secrets.Epoch+1, err)
@@ -358,16 +358,16 @@ func (v *Vault) applyRecords(shard *groupstate.Shard, records []*groupstate.Reco
 		*secrets = shardstore.Shard{Epoch: secrets.Epoch + 1, Shares: shares, UpdateKey: nextKey}
 		clear(nextKey[:])
 	}
-	return v.verifyShares(shard, records[len(records)-1].GetChecksums(), secrets)
+	return s.verifyShares(shard, records[len(records)-1].GetChecksums(), secrets)
 }
 
 // verifyShares compares secrets with the checksums of the record that made their epoch.
-func (v *Vault) verifyShares(shard *groupstate.Shard, checksums [seat.Count][]byte, secrets *shardstore.Shard) error {
+func (s *Store) verifyShares(shard *groupstate.Shard, checksums [seat.Count][]byte, secrets *shardstore.Shard) error {
 	checksum, err := sharing.ComputeChecksum(shard.Curve, shard.DeriveWeights(), secrets.Shares)
 	if err != nil {
 		return err
 	}
-	expected, err := sharing.InterpolateChecksum(shard.Curve, checksums, v.Seat)
+	expected, err := sharing.InterpolateChecksum(shard.Curve, checksums, s.Seat)
 	if err == nil && !bytes.Equal(checksum, expected) {
 		err = fmt.Errorf("the shares of epoch %d do not match their checksum", secrets.Epoch)
 	}
@@ -376,19 +376,19 @@ func (v *Vault) verifyShares(shard *groupstate.Shard, checksums [seat.Count][]by
 
 // ListRecords returns the first records that follow an epoch, from 1 to maxCount. It
 // follows the parent indexes backwards, so it visits only records that took effect.
-func (v *Vault) ListRecords(shard *groupstate.Shard, epoch, maxCount uint64) ([]*groupstate.Record, error) {
+func (s *Store) ListRecords(shard *groupstate.Shard, epoch, maxCount uint64) ([]*groupstate.Record, error) {
 	if epoch >= shard.Epoch {
 		return nil, fmt.Errorf("the file has epoch %d and the log has epoch %d", epoch, shard.Epoch)
 	}
 	var records []*groupstate.Record
 	index := shard.RecordIndex
 	for remaining := shard.Epoch - epoch; remaining > 0; remaining-- {
-		if index <= v.Log.GetBaseIndex() {
+		if index <= s.Log.GetBaseIndex() {
 			return nil, fmt.Errorf("the record for epoch %d is no longer retained", epoch+remaining)
 		}
-		entry, err := migration.DecodeEntry(v.Log.GetEntry(index).Data)
+		entry, err := migration.DecodeEntry(s.Log.GetEntry(index).Data)
 		// An epoch that share claims have made has no record.
-		if err != nil || entry.Record == nil || v.State.GetShard(entry.Record.Plan.Subject.Shard) != shard || entry.Record.Plan.Subject.Epoch+1 != epoch+remaining {
+		if err != nil || entry.Record == nil || s.State.GetShard(entry.Record.Plan.Subject.Shard) != shard || entry.Record.Plan.Subject.Epoch+1 != epoch+remaining {
 			return nil, errors.Join(fmt.Errorf("log entry %d has no record for epoch %d", index, epoch+remaining), err)
 		}
 		if remaining <= maxCount {

@@ -1,4 +1,4 @@
-package vault
+package sharestore
 
 import (
 	"bytes"
@@ -20,8 +20,8 @@ import (
 
 var testShares = bytes.Repeat([]byte{7}, 32)
 
-// openVault returns a vault with one current shard, on real files in dataDirectory.
-func openVault(t *testing.T, identity string) (v *Vault, dataDirectory string) {
+// openStore returns a share store with one current shard, on real files in dataDirectory.
+func openStore(t *testing.T, identity string) (s *Store, dataDirectory string) {
 	keystoreDirectory, dataDirectory := t.TempDir(), filepath.Join(t.TempDir(), "data")
 	_, err := keystore.Create(vfs.OS{}, keystoreDirectory)
 	require.NoError(t, err)
@@ -40,65 +40,65 @@ func openVault(t *testing.T, identity string) (v *Vault, dataDirectory string) {
 	return Open(Config{State: state, Log: log, Shards: shards, Ring: keyring.New(), Logger: slog.New(slog.DiscardHandler)}), dataDirectory
 }
 
-func closeAfterScrub(v *Vault) {
-	v.Log.RecordError(v.Log.CheckLinked())
-	v.ScrubShard(0)
-	v.Close()
+func closeAfterScrub(s *Store) {
+	s.Log.RecordError(s.Log.CheckLinked())
+	s.ScrubShard(0)
+	s.Close()
 }
 
-func requireStoredShares(t *testing.T, v *Vault) {
-	stored, err := v.Shards.Load(0)
+func requireStoredShares(t *testing.T, s *Store) {
+	stored, err := s.Shards.Load(0)
 	require.NoError(t, err)
 	require.Equal(t, testShares, stored.Shares)
 }
 
 // requireHeldShares requires that directory is still absent, and that a rescue copy in its place has the shares.
-func requireHeldShares(t *testing.T, v *Vault, directory string) {
+func requireHeldShares(t *testing.T, s *Store, directory string) {
 	require.NoDirExists(t, directory)
-	require.NoError(t, v.Shards.WriteFiles(filepath.Join(directory, "shards")))
-	requireStoredShares(t, v)
+	require.NoError(t, s.Shards.WriteFiles(filepath.Join(directory, "shards")))
+	requireStoredShares(t, s)
 }
 
 func TestSharesOfARemovedDataDirectoryStayInMemory(t *testing.T) {
-	for _, closeVault := range []func(*Vault){closeAfterScrub, (*Vault).Close} {
-		v, directory := openVault(t, "own")
+	for _, closeStore := range []func(*Store){closeAfterScrub, (*Store).Close} {
+		s, directory := openStore(t, "own")
 		require.NoError(t, os.RemoveAll(directory))
-		closeVault(v)
-		requireHeldShares(t, v, directory)
+		closeStore(s)
+		requireHeldShares(t, s, directory)
 	}
 }
 
 // A move stands for an unmount.
 func TestNothingIsWrittenInPlaceOfAMovedDataDirectory(t *testing.T) {
-	v, directory := openVault(t, "own")
+	s, directory := openStore(t, "own")
 	require.NoError(t, os.Rename(directory, directory+".moved"))
-	closeAfterScrub(v)
+	closeAfterScrub(s)
 	require.NoDirExists(t, directory)
 }
 
 func TestShardFilesOfAnotherNodeAreNotOverwritten(t *testing.T) {
-	v, directory := openVault(t, "own")
-	other, otherDirectory := openVault(t, "other")
+	s, directory := openStore(t, "own")
+	other, otherDirectory := openStore(t, "other")
 	require.NoError(t, os.RemoveAll(directory))
 	require.NoError(t, os.Symlink(otherDirectory, directory))
-	closeAfterScrub(v)
+	closeAfterScrub(s)
 	requireStoredShares(t, other)
 }
 
 func TestCloseRewritesAShardFileThatWasRemovedAlone(t *testing.T) {
-	v, directory := openVault(t, "own")
+	s, directory := openStore(t, "own")
 	require.NoError(t, os.Remove(filepath.Join(directory, "shards", shardstore.GetFileName(0))))
-	v.Close()
-	requireStoredShares(t, v)
+	s.Close()
+	requireStoredShares(t, s)
 }
 
 func TestRemovalDuringASaveKeepsThePreviousEpoch(t *testing.T) {
-	v, directory := openVault(t, "own")
-	v.State.Shards[0].Epoch = 2
-	v.ObserveRecord(0, true)
+	s, directory := openStore(t, "own")
+	s.State.Shards[0].Epoch = 2
+	s.ObserveRecord(0, true)
 	require.NoError(t, os.RemoveAll(directory))
-	v.ReplaceShard(0, &shardstore.Shard{Epoch: 2, Shares: make([]byte, 32)})
-	require.True(t, v.Log.HasFailed())
-	v.Close()
-	requireHeldShares(t, v, directory)
+	s.ReplaceShard(0, &shardstore.Shard{Epoch: 2, Shares: make([]byte, 32)})
+	require.True(t, s.Log.HasFailed())
+	s.Close()
+	requireHeldShares(t, s, directory)
 }
