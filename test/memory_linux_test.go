@@ -257,7 +257,7 @@ func TestMemoryHoldsNoCopyOfAShareAfterSigning(t *testing.T) {
 func TestMemoryHoldsNoReplacedMemberKey(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	keys := c.createKeys(1)
-	patterns := secretPatterns{}
+	patterns, prefixes := secretPatterns{}, secretPatterns{}
 	for _, node := range allNodes {
 		store, err := keystore.Open(vfs.OS{}, c.copyDirectory(c.GetKeystoreDirectory(node)), keystore.Options{AllowCopyOnWrite: true})
 		require.NoError(t, err)
@@ -265,8 +265,11 @@ func TestMemoryHoldsNoReplacedMemberKey(t *testing.T) {
 		require.NoError(t, store.Close())
 		expanded := sha512.Sum512(current.Seed())
 		patterns.addSecret("seed", current.Seed())
-		patterns.addSecret("nonce prefix", expanded[secretSize:])
+		prefixes.addSecret("nonce prefix", expanded[secretSize:])
 	}
+	// An expanded key that outlives a signature could not be zeroed at the rotation.
+	c.requireErasure(0, prefixes)
+	maps.Copy(patterns, prefixes)
 	require.Contains(t, c.searchMemory(0, patterns), "seed", "the search finds the current key")
 	c.refreshKeys(keys[:1], 1)
 	for _, node := range allNodes {

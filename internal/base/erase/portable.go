@@ -10,6 +10,3 @@ func Call(operation func()) { operation() }
 
 // CallFrequent runs operation, and erases nothing in this build.
 func CallFrequent(operation func()) { operation() }
-
-// CollectCaches does nothing in this build.
-func CollectCaches() {}

@@ -46,10 +46,3 @@ func CallFrequent(operation func()) {
 		secret.Do(operation)
 	}
 }
-
-// CollectCaches erases, within 3 times collectionDelay, what the standard library has cached for a dropped key
-// during Call or CallFrequent. One collection finds the key unreachable, and only the next one its cache entry.
-func CollectCaches() {
-	scheduleCollection()
-	time.AfterFunc(2*collectionDelay, scheduleCollection)
-}

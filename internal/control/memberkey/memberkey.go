@@ -10,6 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/edsign"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -100,7 +101,6 @@ func (k *Keys) reloadKeys() {
 	k.current, k.pending = k.config.Keystore.GetMemberKeys()
 	k.stepAt = k.config.GetUptime() + keyOverlap
 	k.config.OnChange()
-	erase.CollectCaches()
 }
 
 func (k *Keys) storeKeys(current, pending ed25519.PrivateKey) error {
@@ -146,11 +146,11 @@ func (k *Keys) ListKeys() []roster.Key {
 func (k *Keys) IsRotating() bool { return k.pending != nil }
 
 // SignDigest returns nil if the keystore lacks the key.
-func (k *Keys) SignDigest(key roster.Key, digest [32]byte) (signature []byte) {
+func (k *Keys) SignDigest(key roster.Key, digest [32]byte) []byte {
 	if privateKey := k.findKey(key); privateKey != nil {
-		erase.CallFrequent(func() { signature = ed25519.Sign(privateKey, digest[:]) })
+		return edsign.SignDigest(privateKey, digest)
 	}
-	return signature
+	return nil
 }
 
 // ObserveRoster starts the age of each key that this process has not yet seen.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/edsign"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -60,7 +60,7 @@ func signHello(b binding, channel Channel, instance instanceID, privateKeys []ed
 	h := &hello{Channel: channel, Instance: instance, Keys: listPublicKeys(privateKeys)}
 	digest := h.computeDigest(b)
 	for _, key := range privateKeys {
-		erase.CallFrequent(func() { h.Signatures = append(h.Signatures, ed25519.Sign(key, digest[:])) })
+		h.Signatures = append(h.Signatures, edsign.SignDigest(key, digest))
 	}
 	return h
 }
