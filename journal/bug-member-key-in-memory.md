@@ -28,3 +28,6 @@ The test now also requires that no expanded key is in memory while the key is cu
 Like every erasure in memory, the fix needs the release build.
 
 No erasure may depend on `runtime.AddCleanup`. `runtime/secret` does not: the sweeper itself zeroes an object.
+
+Two other packages used cleanups. `gcpacer` could stop adapting `GOGC`, and now uses a finalizer, whose queue is global. `volepool` still unmaps a batch in
+a cleanup: it zeroes the VOLEs itself, so a delay holds only memory, until a collection under load.

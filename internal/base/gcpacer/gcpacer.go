@@ -50,9 +50,12 @@ func Start() {
 	}
 }
 
-func awaitCollection(previous cycle) {
+func awaitCollection(previous cycle) { runAfterCollection(func() { updatePercent(previous) }) }
+
+// runAfterCollection uses a finalizer, because a lower GOMAXPROCS can delay a cleanup without bound (journal/bug-member-key-in-memory.md).
+func runAfterCollection(callback func()) {
 	// The object is unreachable at once, and has a pointer so that it shares no allocation.
-	runtime.AddCleanup(new(*byte), updatePercent, previous)
+	runtime.SetFinalizer(new(*byte), func(**byte) { callback() })
 }
 
 func updatePercent(previous cycle) {

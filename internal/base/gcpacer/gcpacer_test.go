@@ -3,6 +3,7 @@ package gcpacer
 import (
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,4 +40,23 @@ func TestPercentFollowsTheHeap(t *testing.T) {
 	waitForPercent(20, 26)
 	runtime.KeepAlive(table)
 	waitForPercent(100, 100)
+}
+
+func TestCallbacksRunWhenGOMAXPROCSDecreasesDuringACollection(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for range 20 {
+		runtime.GOMAXPROCS(4)
+		var pendingCount atomic.Int64
+		for range 10_000 {
+			pendingCount.Add(1)
+			runAfterCollection(func() { pendingCount.Add(-1) })
+		}
+		go runtime.GC()
+		runtime.Gosched()
+		runtime.GOMAXPROCS(1)
+		require.Eventually(t, func() bool {
+			runtime.GC()
+			return pendingCount.Load() == 0
+		}, time.Minute, time.Millisecond)
+	}
 }
