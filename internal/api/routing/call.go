@@ -143,7 +143,7 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 	return runAttempts(ctx, router, call)
 }
 
-func runAttempts[Response any](ctx context.Context, router *Router, call Call[Response]) (Response, error) {
+func runAttempts[Response any](ctx context.Context, router *Router, call Call[Response]) (_ Response, err error) {
 	var none Response
 	call.QuorumTimeout = cmp.Or(call.QuorumTimeout, DefaultQuorumTimeout)
 	timeout := call.QuorumTimeout
@@ -159,6 +159,12 @@ func runAttempts[Response any](ctx context.Context, router *Router, call Call[Re
 		results: make(chan attemptResult[Response], seat.Count), failoverTimer: time.NewTimer(failoverDelay),
 	}
 	defer e.failoverTimer.Stop()
+	defer func() {
+		// A member's NoQuorum needs no confirmation, but callers give up a key whose shard is lost.
+		if apierror.IsShardLost(err) && call.OnlyNode == nil && e.countMatchingFailures(isShardLost) < seat.Threshold {
+			err = e.buildNoQuorumError(nil)
+		}
+	}()
 	if call.NeedsOtherGroups {
 		e.budget = &router.getGroup(call.Group).crossGroupBudget
 	}
@@ -320,7 +326,7 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 	e.hasUnknownOutcome = e.hasUnknownOutcome || !isLoadShedding(failure)
 	node.recordAnswer()
 	if apierror.IsShardLost(failure) {
-		return false, e.confirmFailure(failure)
+		return false, e.confirmFailure(failure, e.countMatchingFailures(isShardLost))
 	}
 	switch failure.Code {
 	case apierror.Unavailable, apierror.NoQuorum:
@@ -348,16 +354,16 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 			}
 		}
 	default:
-		return false, e.confirmFailure(failure)
+		return false, e.confirmFailure(failure, e.countFailures(failure.Code))
 	}
 	return false, nil
 }
 
-// confirmFailure returns failure if 4 members have reported its code, and otherwise makes the call ask more members.
-func (e *execution[Response]) confirmFailure(failure *apierror.Error) error {
+// confirmFailure returns failure if senderCount members suffice to confirm it, and otherwise makes the call ask more members.
+func (e *execution[Response]) confirmFailure(failure *apierror.Error, senderCount int) error {
 	// The members that have answered may be stale, and confirm this error later.
 	e.settled = nil
-	missingCount := seat.Threshold - e.countFailures(failure.Code)
+	missingCount := seat.Threshold - senderCount
 	if missingCount <= 0 || e.OnlyNode != nil {
 		return failure
 	}

@@ -10,9 +10,15 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
-// countFailures returns at most 3 while a replaced machine may be the fourth.
+func isShardLost(failure *apierror.Error) bool { return apierror.IsShardLost(failure) }
+
 func (e *execution[Response]) countFailures(code apierror.Code) int {
-	senders := seat.Full.Filter(func(i seat.Index) bool { return e.failures[i] != nil && e.failures[i].Code == code })
+	return e.countMatchingFailures(func(failure *apierror.Error) bool { return failure.Code == code })
+}
+
+// countMatchingFailures returns at most 3 while a replaced machine may be the fourth.
+func (e *execution[Response]) countMatchingFailures(matches func(*apierror.Error) bool) int {
+	senders := seat.Full.Filter(func(i seat.Index) bool { return e.failures[i] != nil && matches(e.failures[i]) })
 	if !apierror.HasAgreeingQuorum(senders, &e.failures) {
 		return min(senders.GetSize(), seat.Threshold-1)
 	}

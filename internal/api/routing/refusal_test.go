@@ -140,3 +140,24 @@ func TestRepeatedAttemptsDoNotHideTheTimeoutOfTheMembers(t *testing.T) {
 		})
 	}
 }
+
+// An import gives up a key whose shard is lost, and waits for the end of an outage.
+func TestLostShardIsReportedOnlyIfFourMembersAgree(t *testing.T) {
+	for lostCount := 1; lostCount <= seat.Threshold; lostCount++ {
+		for _, isWrite := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				_, err := routing.Run(t.Context(), newProbedRouter(t, 0, 0), routing.Call[struct{}]{
+					IsWrite: isWrite,
+					Send: func(_ context.Context, node *routing.Node) (struct{}, error) {
+						if time.Sleep(10 * time.Millisecond); int(node.GetSeat()) < lostCount {
+							return struct{}{}, apierror.NewShardLost(0, 3)
+						}
+						return struct{}{}, apierror.New(apierror.NoQuorum, "scripted")
+					},
+				})
+				require.Equal(t, apierror.NoQuorum, apierror.GetCode(err))
+				require.Equal(t, lostCount == seat.Threshold, apierror.IsShardLost(err), "%d members report the loss: %v", lostCount, err)
+			})
+		}
+	}
+}
