@@ -53,7 +53,7 @@ func TestWithdrawnEntryIsFoundBeforeTheBarrier(t *testing.T) {
 	leader.ProposeEntry([]byte("replacement"))
 	leader.ProposeEntry([]byte("barrier"))
 	leader.flushLog()
-	require.Zero(t, testing.AllocsPerRun(1, func() { leader.FindWithdrawnEntry() }), "entries are read without a withdrawal")
+	require.Zero(t, testing.AllocsPerRun(100, func() { leader.FindWithdrawnEntry() }), "entries are read without a withdrawal")
 	leader.holdsWithdrawal = true
 	require.Equal(t, index, leader.FindWithdrawnEntry())
 }
