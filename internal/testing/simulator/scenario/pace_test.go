@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,42 +15,60 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
-// Clients request refreshes meanwhile, which invite every live member.
-func TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop(t *testing.T) {
+func isVotingHeartbeat(m *member.Message) bool { return m.Heartbeat != nil && m.Heartbeat.IsVoting }
+
+// runCrashLoop kills the leader and 2 followers killDelay after each fatal message of theirs, and restarts them. Every 3 s, for up to
+// roundCount rounds, a client requests a refresh, which invites every live member. It returns an error once a shard is overdue.
+func runCrashLoop(t *testing.T, isFatal func(*member.Message) bool, killDelay time.Duration, roundCount int) (*cluster, error) {
 	const interval, downtime = 10 * time.Second, 400 * time.Millisecond
+	c := startCluster(t, topology.Settings{RefreshIntervalMS: interval.Milliseconds(), SpareShards: 2})
+	followers := c.listFollowers()
+	restarting, restartCount := getSeats(c.GetLeader(), followers[0], followers[1]), 0
+	var scheduled seat.Set
+	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		if node := p.From; (restarting &^ scheduled).Has(node.Seat) && isFatal(message) {
+			scheduled, restartCount = scheduled.With(node.Seat), restartCount+1
+			c.ScheduleTask(killDelay, node.Kill)
+			c.ScheduleTask(killDelay+downtime, func() { scheduled = scheduled.Without(node.Seat); node.Start() })
+		}
+		return true
+	})
+	for range roundCount {
+		followers[5].StartCall(c.newRefreshRequest())
+		isOverdue := c.RunUntil(3*time.Second, func() bool {
+			limitMS := c.GetWallTime().Add(-interval).UnixMilli()
+			return slices.ContainsFunc(c.GetCertifiedState().Shards, func(shard *groupstate.Shard) bool { return shard.RefreshedAtMS < limitMS })
+		})
+		if isOverdue {
+			return c, fmt.Errorf("a shard is older than the refresh interval after %d restarts", restartCount)
+		}
+	}
+	require.Positive(t, restartCount)
+	return c, nil
+}
+
+func TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop(t *testing.T) {
 	// Each function selects the message at which its sender is killed.
 	for name, isFatal := range map[string]func(*member.Message) bool{
-		"at the first vote": func(m *member.Message) bool { return m.Heartbeat != nil && m.Heartbeat.IsVoting },
+		"at the first vote": isVotingHeartbeat,
 		"at each offer":     func(m *member.Message) bool { return m.ExchangeResponse != nil },
 		"as the leader":     func(m *member.Message) bool { return isRaftType(m, raftpb.MsgApp) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, topology.Settings{RefreshIntervalMS: interval.Milliseconds(), SpareShards: 2})
-			followers := c.listFollowers()
-			restarting, restartCount := getSeats(c.GetLeader(), followers[0], followers[1]), 0
-			var scheduled seat.Set
-			c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
-				if node := p.From; (restarting &^ scheduled).Has(node.Seat) && isFatal(message) {
-					scheduled, restartCount = scheduled.With(node.Seat), restartCount+1
-					c.ScheduleTask(0, node.Kill)
-					c.ScheduleTask(downtime, func() { scheduled = scheduled.Without(node.Seat); node.Start() })
-				}
-				return true
-			})
-			for range 5 {
-				followers[5].StartCall(c.newRefreshRequest())
-				isOverdue := c.RunUntil(3*time.Second, func() bool {
-					limitMS := c.GetWallTime().Add(-interval).UnixMilli()
-					return slices.ContainsFunc(c.GetCertifiedState().Shards, func(shard *groupstate.Shard) bool { return shard.RefreshedAtMS < limitMS })
-				})
-				require.False(t, isOverdue, "a shard is older than the refresh interval after %d restarts", restartCount)
-			}
-			require.Positive(t, restartCount)
+			c, err := runCrashLoop(t, isFatal, 0, 5)
+			require.NoError(t, err)
 			c.requireRecovery()
 		})
 	}
+}
+
+// A shard is usually overdue within 8 rounds. The limit leaves room for other random numbers.
+func TestRefreshKeepsItsIntervalWhileThreeMembersCrashAfterTheirFirstVote(t *testing.T) {
+	_, err := runCrashLoop(t, isVotingHeartbeat, 10*time.Millisecond, 100)
+	testenv.ExpectFailure(t, "Members in a crash loop can delay refresh", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 // The leader knows that 3 members have just returned. The restarted member does not, so it refuses a plan without them.
