@@ -887,3 +887,6 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 263449ee | `TestIsolatedOriginalDoesNotSignAgainstItsCopy` is a plain assertion. A new test of a copy whose peers were abandoned expects a known limit. | Stricter. |
 | 3ce2ce10, d42861ea | CI overlaps its steps. The end-to-end steps have 7 cores instead of 10, and a cluster with the race detector 3 instead of 4. | The same packages and deadlines. With fewer cores more race tests can be inconclusive, still up to a fifth of a package. |
 | 1a380a44 | Three tests of `bench` report refused signatures by their codes before they compare the count. | With the race detector such a refusal is now inconclusive, as elsewhere. The plain run is as strict. The cores of d42861ea are 4 again. |
+| 1a380a44, a19b961d, ad3d212d | A second model checked these three, which had no review. | As strict in the plain run. `bench` fails on an invalid signature before the test reads its refusals, so none becomes inconclusive. A cluster has more cores, and CI waits for the status of the step that it moved to the background. |
+| 5758653c | The allocations of `FindWithdrawnEntry` are averaged over 100 runs instead of 1. | The count includes those of the runtime's goroutines. Reading an entry allocates in each run, which still fails. |
+| 9defbc6a | The crash loop of `TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop` is a function, which the known issue's new test shares. | The same faults, timing and assertions. |
