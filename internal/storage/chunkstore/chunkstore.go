@@ -71,22 +71,11 @@ func (s *Store) IsKnownIntact(ref Ref) bool { return s.intact[ref.Hash] }
 
 // VerifyChunk reads a chunk from the device, and returns the error of ReadChunk.
 func (s *Store) VerifyChunk(ref Ref) error {
-	if err := s.dropCache(ref.GetFileName()); err != nil {
+	if err := vfs.DropFileCache(s.fileSystem, s.getPath(ref.GetFileName())); err != nil {
 		return err
 	}
 	_, err := s.ReadChunk(ref)
 	return err
-}
-
-// dropCache needs no sync, because each file was synced before it got its name.
-func (s *Store) dropCache(name string) error {
-	file, err := s.fileSystem.OpenFile(s.getPath(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return errors.Join(file.DropCache(), file.Close())
 }
 
 // ReadRange returns up to maxSize unverified bytes of a chunk from offset, or nil if the store lacks them.
@@ -195,7 +184,7 @@ func (s *Store) WritePointer(name string, data []byte) error {
 
 // ReadPointer returns the data of WritePointer from the device, or ErrDamaged.
 func (s *Store) ReadPointer(name string) ([]byte, error) {
-	if err := s.dropCache(name); err != nil {
+	if err := vfs.DropFileCache(s.fileSystem, s.getPath(name)); err != nil {
 		return nil, err
 	}
 	content, err := s.readFile(name, maxPointerSize)

@@ -98,13 +98,7 @@ func (s *Store) Save(shard uint32, content *Shard) error {
 
 // DropCache makes the next Load of shard read the device.
 func (s *Store) DropCache(shard uint32) error {
-	file, err := s.fileSystem.OpenFile(s.getPath(shard))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return errors.Join(file.DropCache(), file.Close())
+	return vfs.DropFileCache(s.fileSystem, s.getPath(shard))
 }
 
 // IsFileIntact reports whether the device has the last file of shard that was stored or has opened. It unseals

@@ -123,6 +123,18 @@ func ReloadFile(fileSystem FS, path string) error {
 	return errors.Join(Reload(file), file.Close())
 }
 
+// DropFileCache makes the next read of path reach the device, and ignores a missing file.
+// It does not sync, so the file must have been synced before it got its name.
+func DropFileCache(fileSystem FS, path string) error {
+	file, err := fileSystem.OpenFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(file.DropCache(), file.Close())
+}
+
 // ReplaceFile atomically and durably sets the content of path, with two syncs.
 // After an error, path has its previous content or data, and
 // path+TemporarySuffix may exist with any part of data.
