@@ -23,7 +23,7 @@ git -C "$repository" archive "$commit" | tar -x -C "$work_directory/source"
 cd "$work_directory/source"
 source scripts/release.env
 go build -trimpath -buildvcs=false -ldflags "-s -w -X github.com/dilmun-keyvault/dilmun/internal/base/release.version=$version" -o "../$name/dilmun" ./cmd/dilmun
-cp -R README.md docs deploy "../$name/"
+cp -R README.md CHANGELOG.md docs deploy "../$name/"
 
 cd "$output_directory"
 tar -c -C "$work_directory" --format=ustar --sort=name --mtime="@$commit_time" \

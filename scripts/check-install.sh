@@ -20,7 +20,7 @@ cmp "$archive" "$(umask 077 && TZ=Asia/Bahrain repository/scripts/build-release.
 (cd first && sha256sum --check ./*.sha256)
 mkdir release
 tar -xzf "$archive" -C release --strip-components=1
-ls release/{README.md,docs/runbook.md,deploy/alerts.yml,deploy/dilmun-node@.service}
+ls release/{README.md,CHANGELOG.md,docs/runbook.md,deploy/alerts.yml,deploy/dilmun-node@.service}
 [[ $(go version -m release/dilmun) == *CGO_ENABLED=0* ]]
 release/dilmun version
 release/dilmun demo
