@@ -1,6 +1,6 @@
 # Querying the audit logs
 
-Issue 37 asks "who signed with this key last March?". The lines lacked the signer, and a signature was 4 lines on 4 machines.
+An auditor asks "who signed with this key last March?". The lines lacked the signer, and a signature was 4 lines on 4 machines.
 
 | decision | reason |
 | --- | --- |

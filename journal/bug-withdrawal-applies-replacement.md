@@ -22,4 +22,4 @@ By reading, it reports `log_conflict` until both its log files are removed, and 
 Signing another entry would fork the log, and waiting for all 7 would tolerate no failure. A reviewing model checked this argument.
 
 That is no bug of the serialized orders: a replacement and its withdrawal are one compare-and-swap, and the command of a withdrawal that loses fails. `TestWithdrawalLosesAgainstASignedReplacement` requires that all agree on the winner.
-The design deletes `grouplog/withdrawal`. Without it, 6 fault sequences of 3 tests in `custody_test.go` fail, and a signed replacement still wins. So it stays.
+The plan was to delete `grouplog/withdrawal`. Without it, 6 fault sequences of 3 tests in `custody_test.go` fail, and a signed replacement still wins. So it stays.

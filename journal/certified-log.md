@@ -40,7 +40,7 @@ still gets at least 2 copies of each seed.
 
 ## Only seals are signed
 
-The design signed every message. But all participants sign the same plan, which contains the offers, and
+The first design signed every message. But all participants sign the same plan, which contains the offers, and
 all holders of a seed sign the same commitment. A leader that substitutes an offer loses that member's seal.
 One that substitutes a deal makes the holders' seeds differ, since each includes its own secret
 contribution. Dropping the other signatures saves 13 verifications per member and refresh.

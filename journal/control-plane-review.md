@@ -28,7 +28,7 @@ The review also reported that a very large `max_absence_ms` overflowed to a nega
 
 The first three were rejected on paper and not built.
 
-- **Forks: answer from the committed log**, as the design says. It is durable and simple, but the 3 members that
+- **Forks: answer from the committed log**, as first planned. It is durable and simple, but the 3 members that
   committed the losing log object to the winning one for ever. Answering from the candidate lets them change over.
   It costs one round trip per entry while exactly 4 members are up.
 - **Terms: move towards a high term in bounded steps.** An attacker sends faster than honest heartbeats repair.

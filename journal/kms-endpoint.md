@@ -1,6 +1,6 @@
 # The KMS endpoint
 
-Issue 37: no existing tool connected without an adapter. The agent now serves three operations of AWS KMS; [agent.md](../docs/agent.md#aws-kms-clients) describes them.
+No existing tool connected without an adapter. The agent now serves three operations of AWS KMS; [agent.md](../docs/agent.md#aws-kms-clients) describes them.
 
 | decision | reason |
 | --- | --- |

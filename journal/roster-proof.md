@@ -87,7 +87,7 @@ A model that did not write the code read the argument, the member, and both veri
 | Can parts of different epochs or rosters be mixed? | The 4 parts must name one roster. Public shares of different epochs interpolate to another point. Rogue public shares fail, because each needs a signature whose challenge covers it. |
 | Can a member be made to sign another roster? | It signs only the roster of its applied state, and only while it is proven. 3 corrupt members and one such signature prove that roster, as they would a link. |
 | Can a stale proof move a client back? | No, both SDKs keep the higher version. |
-| Can a client sign with the group key? | No. This matters more than the design says: **one** signature under the group key is a whole proof, as 4 equal public shares interpolate to themselves. The slot is never assigned, and each signer looks the key up first. |
+| Can a client sign with the group key? | No. This matters more than first assumed: **one** signature under the group key is a whole proof, as 4 equal public shares interpolate to themselves. The slot is never assigned, and each signer looks the key up first. |
 
 Endorsements are public and can be replayed, so they authenticate the group key and not the member. The limit after a theft of 4 shares
 is now in `docs/security.md`.
