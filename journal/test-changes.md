@@ -890,3 +890,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 1a380a44, a19b961d, ad3d212d | A second model checked these three, which had no review. | As strict in the plain run. `bench` fails on an invalid signature before the test reads its refusals, so none becomes inconclusive. A cluster has more cores, and CI waits for the status of the step that it moved to the background. |
 | 5758653c | The allocations of `FindWithdrawnEntry` are averaged over 100 runs instead of 1. | The count includes those of the runtime's goroutines. Reading an entry allocates in each run, which still fails. |
 | 9defbc6a | The crash loop of `TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop` is a function, which the known issue's new test shares. | The same faults, timing and assertions. |
+| b1d8c858 | Tests follow the new internal names. These have "fence" for "freeze", and another word for "rival": `TestCorruptLeaderFreezesNoSeatWithTheRejoinOfAnEarlierAttempt`, `TestFreezingLeavesFourSeats`, `TestMemberThatCommittedADiscardedEntryFollowsTheCertifiedRival`, `TestOrderUnitesThreeMembersWithARivalOfAHandover`, `TestRejoinBehindAPartitionFreezesTheSeat`, `TestRejoinOfASuccessorFreezesNoFormerMachine`, `TestReplacedKeyCanOnlyFreezeItsSeat`, `TestReplacedMemberKeyCannotFreezeItsSeat`, `TestRotationByAThiefFreezesTheSeat`, `TestSomeOrderUnitesAHandoverAndItsRival`, `TestUncertifiedRejoinOfAnEarlierStartFreezesNoSeat`. | Only names change. |
