@@ -102,13 +102,18 @@ func (i *Injector) snapshotDisk(ctx context.Context, node int) (err error) {
 			return err
 		}
 	}
-	if !state.isPaused {
+	return i.ReadWhilePaused(ctx, node, func() error { return CopyDirectory(state.snapshotDirectory, dataDirectory) })
+}
+
+// ReadWhilePaused pauses a running node for the time of readFiles, which then sees the node's files at one instant.
+func (i *Injector) ReadWhilePaused(ctx context.Context, node int, readFiles func() error) (err error) {
+	if !i.nodes[node].isPaused {
 		defer func() { err = errors.Join(err, i.ApplyFault(ctx, history.ActionResume, node)) }()
 		if err := i.ApplyFault(ctx, history.ActionPause, node); err != nil {
 			return err
 		}
 	}
-	return CopyDirectory(state.snapshotDirectory, dataDirectory)
+	return readFiles()
 }
 
 // waitForStop waits until SIGSTOP has reached every thread of a node. On a busy
