@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -44,10 +45,14 @@ func (c *cluster) copyDirectory(source string) string {
 	return destination
 }
 
-// copyDisk copies the files of a node that is stopped or idle.
-func (c *cluster) copyDisk(node int) diskImage {
+// copyDisk pauses a running node during the copy, because it writes and removes snapshot files for seconds after each change.
+func (c *cluster) copyDisk(node int) (image diskImage) {
 	c.t.Helper()
-	return diskImage{node, c.copyDirectory(c.GetDataDirectory(node)), c.copyDirectory(c.GetKeystoreDirectory(node))}
+	require.NoError(c.t, c.injector.ReadWhilePaused(c.ctx, node, func() error {
+		image = diskImage{node, c.copyDirectory(c.GetDataDirectory(node)), c.copyDirectory(c.GetKeystoreDirectory(node))}
+		return nil
+	}))
+	return image
 }
 
 func (c *cluster) readFile(path string) []byte {
@@ -91,7 +96,7 @@ func (c *cluster) openShard(image diskImage, key client.Key) (storedShard, error
 	return storedShard{shard, sealingKeys}, err
 }
 
-// readShard returns what a node that is stopped or idle has stored of the shard of key.
+// readShard returns what a node has stored of the shard of key.
 func (c *cluster) readShard(node int, key client.Key) storedShard {
 	c.t.Helper()
 	shard, err := c.openShard(c.copyDisk(node), key)
@@ -103,10 +108,10 @@ func (c *cluster) getShare(shard storedShard, key client.Key) []byte {
 	return shard.Shares[int(c.parseKeyID(key).Slot)*curve.ScalarSize:][:curve.ScalarSize]
 }
 
-// readTweak returns what each signer adds to its stored share of key. The node is stopped or idle.
+// readTweak returns what each signer adds to its stored share of key.
 func (c *cluster) readTweak(node int, key client.Key) (tweak curve.Scalar) {
 	c.t.Helper()
-	dataDirectory := c.copyDirectory(c.GetDataDirectory(node))
+	dataDirectory := c.copyDisk(node).dataDirectory
 	rows, err := kv.OpenBolt(filepath.Join(dataDirectory, "log.db"))
 	require.NoError(c.t, err)
 	defer rows.Close()
@@ -139,18 +144,19 @@ func (c *cluster) interpolateKey(key client.Key, shards map[int]storedShard) (se
 	return sum.Encode(), bytes.Equal(publicKey, key.PublicKey)
 }
 
-// searchDisk reports whether the data directory, the keystore or the log of a stopped node contains pattern.
+// searchDisk reports whether the data directory, the keystore or the log of a node contains pattern.
 func (c *cluster) searchDisk(node int, pattern []byte) (isFound bool) {
 	c.t.Helper()
-	for _, root := range []string{filepath.Dir(c.GetLogPath(node)), c.GetKeystoreDirectory(node)} {
-		require.NoError(c.t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || !entry.Type().IsRegular() {
-				return err
-			}
-			content, err := os.ReadFile(path)
-			isFound = isFound || bytes.Contains(content, pattern)
+	searchFile := func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
 			return err
-		}))
+		}
+		content, err := os.ReadFile(path)
+		isFound = isFound || bytes.Contains(content, pattern)
+		return err
 	}
+	require.NoError(c.t, c.injector.ReadWhilePaused(c.ctx, node, func() error {
+		return errors.Join(filepath.WalkDir(filepath.Dir(c.GetLogPath(node)), searchFile), filepath.WalkDir(c.GetKeystoreDirectory(node), searchFile))
+	}))
 	return isFound
 }

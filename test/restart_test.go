@@ -70,9 +70,7 @@ func TestRolledBackMemberDoesNotCompleteStaleQuorum(t *testing.T) {
 			keys := c.createKeys(1)
 			c.waitForEpochs(keys, allNodes...)
 			c.applyFault(history.ActionKill, 4, 5, 6)
-			c.applyFault(history.ActionPause, node)
 			image := c.copyDisk(node)
-			c.applyFault(history.ActionResume, node)
 			c.refreshKeys(keys, 2)
 
 			c.applyFault(history.ActionKill, 0, 1, 2, node)

@@ -136,10 +136,8 @@ func TestRestoredMemberBesideThreeStaleOnesSignsAgainstNoChange(t *testing.T) {
 		c.waitForEpochs(append(keys, *transferred), allNodes...)
 		topologyPath := c.loadProfile().TopologyFile
 		c.applyFault(history.ActionKill, 4, 5, 6)
-		c.applyFault(history.ActionPause, restored)
 		image, oldTopology := c.copyDisk(restored), c.readFile(topologyPath)
 
-		c.applyFault(history.ActionResume, restored)
 		c.waitForQuorum(0, 1, 2, restored)
 		_, err = c.sdk.DisableKey(c.ctx, disabled.ID)
 		require.NoError(c.t, err)

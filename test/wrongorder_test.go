@@ -58,9 +58,7 @@ func (c *cluster) replaceAwaitedNodes(waitingNode int, nodes ...int) {
 func (c *cluster) restoreBesideStaleNodes(options client.CreateOptions) client.Key {
 	c.t.Helper()
 	c.applyFault(history.ActionKill, 0, 1, 2)
-	c.applyFault(history.ActionPause, 3)
 	image := c.copyDisk(3)
-	c.applyFault(history.ActionResume, 3)
 	c.waitForQuorum(3, 4, 5, 6)
 	key, err := c.sdk.CreateKey(c.ctx, keyid.Ed25519, options)
 	require.NoError(c.t, err)
