@@ -79,7 +79,8 @@ func requireAgentError(t *testing.T, err error, code apierror.Code, outcome apie
 	t.Helper()
 	require.Error(t, err)
 	failure := apiwire.DecodeError(err)
-	require.Equal(t, []any{code, outcome}, []any{failure.Code, failure.Outcome}, failure.Message)
+	require.Equal(t, code, failure.Code, failure.Message)
+	require.Equal(t, outcome, failure.Outcome, failure.Message)
 }
 
 func TestPythonExampleSignsThroughAgent(t *testing.T) {
@@ -139,10 +140,10 @@ func TestAgentPassesOwnerSignatures(t *testing.T) {
 	incomplete := &dilmunv1.SignRequest{KeyId: key.KeyId, Authorization: &dilmunv1.Authorization{OwnerSignature: sign.Authorization.OwnerSignature}}
 	batch, err := agent.SignBatch(c.ctx, &dilmunv1.SignBatchRequest{Requests: []*dilmunv1.SignRequest{sign, unsigned, altered, incomplete}})
 	require.NoError(t, err)
-	require.True(t, ed25519.Verify(key.PublicKey, sign.Message, batch.Results[0].GetResponse().GetSignature()), batch.Results[0].ErrorMessage)
 	for i, expected := range []string{"", "permission_denied", "permission_denied", "invalid_argument"} {
 		require.Equal(t, expected, batch.Results[i].GetError().GetCode())
 	}
+	require.True(t, ed25519.Verify(key.PublicKey, sign.Message, batch.Results[0].GetResponse().GetSignature()))
 
 	deletion := &dilmunv1.UpdateKeyRequest{KeyId: key.KeyId, DeletionDelayMs: time.Hour.Milliseconds()}
 	_, err = agent.ScheduleDeletion(c.ctx, deletion)

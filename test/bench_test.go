@@ -22,7 +22,7 @@ func TestBenchMeasuresTwoGroupsWithKilledNodes(t *testing.T) {
 	c.requireCommand(&summary, "bench", "--rate", "20", "--duration", "4s", "--keys", "400", "--mix", "ed25519=1,bip340=1",
 		"--hot-key-rate", "5", "--create-rate", "2", "--refresh-shards", "2", "--kill", "3,9", "--kill-at", "2s",
 		"--series", seriesPath, "--history", historyPath)
-	requireNoRefusal(t, summary)
+	requireNoFailedRequest(t, summary)
 	require.EqualValues(t, 100, summary.SignCount)
 	require.Zero(t, summary.InvalidCount+summary.RefusedCount)
 	require.EqualValues(t, 80, summary.Schemes["ed25519"].Count+summary.Schemes["bip340"].Count)
@@ -102,7 +102,7 @@ func TestBenchContinuesAKeyFileOfWallets(t *testing.T) {
 	var summary loadgen.Summary
 	c.requireCommand(&summary, "bench", "--keys", "20", "--owner", "passkey", "--labels", "--key-file", keyPath,
 		"--rate", "30", "--duration", "1s", "--distribution", "uniform", "--create-rate", "3", "--check-keys")
-	requireNoRefusal(t, summary)
+	requireNoFailedRequest(t, summary)
 	require.EqualValues(t, 30, summary.SignCount)
 	require.EqualValues(t, 14, summary.Classes[loadgen.SignUpClass].Count)
 	require.Equal(t, []int{23, 0, 17}, []int{summary.KeyCheck.ListedCount, summary.KeyCheck.OtherCount, summary.KeyCheck.LabelCount})

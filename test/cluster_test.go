@@ -150,9 +150,14 @@ func (c *cluster) applyFault(action history.Action, nodes ...int) {
 
 // runCommand runs the dilmun binary with the cluster's profile.
 func (c *cluster) runCommand(arguments ...string) (stdout, stderr string, err error) {
-	var outputBuffer, errorBuffer bytes.Buffer
 	command := exec.CommandContext(c.ctx, executable, arguments...)
 	command.Env = append(os.Environ(), "DILMUN_PROFILE="+c.GetProfilePath())
+	return runProcess(command)
+}
+
+// runProcess adds the standard error to err, in which racereport finds the code of a refusal.
+func runProcess(command *exec.Cmd) (stdout, stderr string, err error) {
+	var outputBuffer, errorBuffer bytes.Buffer
 	command.Stdout, command.Stderr = &outputBuffer, &errorBuffer
 	if err = command.Run(); err != nil {
 		err = fmt.Errorf("%w: %s", err, &errorBuffer)

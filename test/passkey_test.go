@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -59,11 +60,14 @@ func (b passkeyBrowser) evaluateScript(format string, args ...any) string {
 	return result
 }
 
-// pressButton returns the result that the page shows.
+// pressButton returns the result that the page shows, and fails the test if that is a retryable refusal.
 func (b passkeyBrowser) pressButton(id string) (result map[string]string) {
 	b.t.Helper()
 	text := b.evaluateScript(`getElement(%q).onclick().then(() => getElement("result").textContent)`, id)
 	require.NoError(b.t, json.Unmarshal([]byte(text), &result))
+	if code, _, _ := strings.Cut(result["error"], ": "); apierror.Code(code).IsRetryable() {
+		require.NoError(b.t, errors.New(result["error"]), "button %s", id)
+	}
 	return result
 }
 

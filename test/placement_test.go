@@ -84,9 +84,13 @@ func (c *cluster) newJSONCreator(node int) func(requestID string, count int) ([]
 			return nil, err
 		}
 		defer response.Body.Close()
-		var result struct{ Keys []struct{ KeyID string } }
-		if body, err = io.ReadAll(response.Body); err != nil || response.StatusCode != http.StatusOK || json.Unmarshal(body, &result) != nil {
-			return nil, fmt.Errorf("request ID %s: status %d, body %s", requestID, response.StatusCode, body)
+		var result struct {
+			Keys []struct{ KeyID string }
+			// Code is that of a Connect error.
+			Code string
+		}
+		if body, err = io.ReadAll(response.Body); err != nil || json.Unmarshal(body, &result) != nil || response.StatusCode != http.StatusOK {
+			return nil, fmt.Errorf("%s: request ID %s: status %d, body %s", result.Code, requestID, response.StatusCode, body)
 		}
 		for _, key := range result.Keys {
 			ids = append(ids, key.KeyID)

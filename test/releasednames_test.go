@@ -27,10 +27,10 @@ func checkReleasedNames(t *testing.T, releaseCommit string) {
 	runRelease := func(arguments string) []byte {
 		t.Helper()
 		command := exec.CommandContext(suiteContext, release, strings.Fields(arguments)...)
-		command.Dir, command.Env, command.Stderr = directory, append(os.Environ(), "DILMUN_PROFILE=cluster/profile.json"), os.Stderr
-		output, err := command.Output()
+		command.Dir, command.Env = directory, append(os.Environ(), "DILMUN_PROFILE=cluster/profile.json")
+		output, _, err := runProcess(command)
 		require.NoError(t, err, arguments)
-		return output
+		return []byte(output)
 	}
 	createKey := func(flags string) string {
 		t.Helper()

@@ -128,10 +128,19 @@ func (c *cluster) requireNoViolations(report *history.Report) {
 	}
 }
 
-// requireNoRefusal fails if a signature was refused, once for each error code, which racereport reads.
+// requireNoRefusal fails if a signature was refused.
 func requireNoRefusal(t *testing.T, summary loadgen.Summary) {
 	t.Helper()
-	if summary.RefusedCount == 0 {
+	if summary.RefusedCount > 0 {
+		requireNoFailedRequest(t, summary)
+		require.Zero(t, summary.RefusedCount)
+	}
+}
+
+// requireNoFailedRequest also covers creations. It fails once for each error code, which racereport reads.
+func requireNoFailedRequest(t *testing.T, summary loadgen.Summary) {
+	t.Helper()
+	if len(summary.Refusals) == 0 {
 		return
 	}
 	for code, count := range summary.Refusals {

@@ -62,9 +62,9 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	}
 	runRelease := func(format string, args ...any) string {
 		t.Helper()
-		output, err := newReleaseCommand(format, args...).Output()
+		output, _, err := runProcess(newReleaseCommand(format, args...))
 		require.NoError(t, err, format)
-		return string(output)
+		return output
 	}
 	// The release refuses the directory after the first order of the current binary.
 	t.Cleanup(func() {

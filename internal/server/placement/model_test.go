@@ -195,6 +195,9 @@ func TestConcurrentCreationsAndLookupsMatchTheSequentialModel(t *testing.T) {
 					for _, call := range calls[round*roundSize:][:roundSize] {
 						if call.isUnknown() && (!hasOutage || call.code == client.CodeOverloaded) {
 							assert.NoError(t, call.err, "round %d of history %d", round, historyIndex)
+						} else if call.code == client.CodeNoCapacity && call.group != fullGroup {
+							// A group that reports its capacity late gets no key, which the model cannot explain.
+							require.NoError(t, call.err, "round %d of history %d", round, historyIndex)
 						}
 					}
 					if hasOutage {

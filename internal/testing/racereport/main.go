@@ -17,7 +17,8 @@ import (
 // maxInconclusivePercent keeps a machine on which few tests finish from passing a package.
 const maxInconclusivePercent = 20
 
-const refusalCodes = `(overloaded|no_quorum|unavailable|no_capacity)`
+// refusalCodes ends with the name that a plain Connect client gives to overloaded and no_capacity.
+const refusalCodes = `(overloaded|no_quorum|unavailable|no_capacity|resource_exhausted)`
 
 var (
 	crashPattern = regexp.MustCompile(`DATA RACE|race detected|crashed or has a data race|(?m:^(panic|fatal error): )`)
@@ -26,7 +27,9 @@ var (
 	// refusalPattern matches the error of a call that should have succeeded, or have given a final error, also in a history.
 	refusalPattern = regexp.MustCompile(`^Received unexpected error:(?s:.*)(\b` + refusalCodes + `: |deadline exceeded)` +
 		`|^Received unexpected error:\s+rule (latency: |refusal: .* failed with ` + refusalCodes + ` while )` +
-		`|^Not equal:(?s:.*)actual +: "` + refusalCodes + `"`)
+		`|^Not equal:(?s:.*)actual +: "` + refusalCodes + `"` +
+		`|^Expected nil, but got: &apierror\.Error\{Code:"` + refusalCodes + `"` +
+		`|^(Error )?"(dilmun: error: )?` + refusalCodes + `: .*" does not contain "`)
 	// wrongResultPattern finds a wrong result that an error names beside a refusal.
 	wrongResultPattern = regexp.MustCompile(`invalid|mismatch|violation|corrupt`)
 	// latenessPattern matches a duration above its bound.

@@ -15,6 +15,8 @@ func TestOnlyAFewRefusalsAndTimeoutsAreTolerated(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	for tests, isPassExpected := range map[string]bool{
 		"Pass": true, "Refusal": true, "RefusalInSubtest": true, "RefusalInsteadOfDenial": true, "LateAnswer": true,
+		"RefusalOfConnect": true, "RefusalInsteadOfNil": true, "RefusalInsteadOfAMessage": true,
+		"DenialInsteadOfNil": false, "MessageThatMentionsARefusal": false, "SecretInARefusal": false,
 		"RefusalInAHistory": true, "DenialInAHistory": false, "ReusedNonceInAHistory": false,
 		"WrongEpoch": false, "SuccessInsteadOfRefusal": false, "InvalidSignature": false, "RefusalAndFatal": false,
 		"RefusalAndRaceOfANode": false, "RaceOutsideATest": false, "Panic": false,

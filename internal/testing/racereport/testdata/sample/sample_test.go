@@ -10,6 +10,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 )
 
 type code string
@@ -27,6 +30,29 @@ func TestRefusalInSubtest(t *testing.T) { t.Run("a/b", TestRefusal) }
 func TestRefusalInsteadOfDenial(t *testing.T) {
 	require.Equal(t, code("key_disabled"), code("overloaded"))
 }
+
+func TestRefusalOfConnect(t *testing.T) {
+	require.NoError(t, apiwire.EncodeError(apierror.New(apierror.Overloaded, "the queue is full")))
+}
+
+func TestRefusalInsteadOfNil(t *testing.T) {
+	require.Nil(t, apierror.New(apierror.NoQuorum, "1 members are voting"))
+}
+
+func TestDenialInsteadOfNil(t *testing.T) {
+	require.Nil(t, apierror.New(apierror.KeyDeleted, "%v", errRefusal))
+}
+
+func TestRefusalInsteadOfAMessage(t *testing.T) {
+	assert.ErrorContains(t, errRefusal, "the session has ended")
+	assert.Contains(t, "dilmun: error: "+errRefusal.Error()+"\n", "the session has ended")
+}
+
+func TestMessageThatMentionsARefusal(t *testing.T) {
+	require.Contains(t, "the key is enabled; "+errRefusal.Error(), "disabled")
+}
+
+func TestSecretInARefusal(t *testing.T) { require.NotContains(t, errRefusal.Error(), "members") }
 
 func TestLateAnswer(t *testing.T) { require.LessOrEqual(t, 2500*time.Millisecond, 2*time.Second) }
 
