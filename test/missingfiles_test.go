@@ -50,9 +50,10 @@ func (c *cluster) moveDataDirectories(nodes ...int) (images []diskImage) {
 	return images
 }
 
+// removeAllFiles repeats a removal that fails because a running node has just created a file in the directory.
 func (c *cluster) removeAllFiles(node int) {
 	require.NoError(c.t, os.RemoveAll(c.GetKeystoreDirectory(node)))
-	require.NoError(c.t, loadgen.ClearDirectory(c.GetDataDirectory(node)))
+	c.waitUntil(func() error { return loadgen.ClearDirectory(c.GetDataDirectory(node)) })
 }
 
 // listRescuedFiles takes a pattern relative to a rescue copy.
