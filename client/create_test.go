@@ -33,11 +33,12 @@ func TestBulkCreationSpreadsOverGroupsAndIsIdempotent(t *testing.T) {
 		group.SetCapacity(1000)
 	}
 	const count = 6 * apitest.ShardSize
-	reported := make([]client.Key, count)
+	reported, start := make([]client.Key, count), time.Now()
 	keys, err := sdk.CreateKeys(t.Context(), client.BIP340, count, client.CreateOptions{
 		RequestID: "order-1", OnProgress: func(firstIndex int, batch []client.Key) { copy(reported[firstIndex:], batch) },
 	})
 	require.NoError(t, err)
+	duration := time.Since(start)
 	require.Equal(t, keys, reported)
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(listIDs(keys)))), count)
 
@@ -47,6 +48,9 @@ func TestBulkCreationSpreadsOverGroupsAndIsIdempotent(t *testing.T) {
 	_, err = sdk.CreateKeys(t.Context(), client.Ed25519, count, client.CreateOptions{RequestID: "order-1"})
 	requireCode(t, client.CodeConflict, err)
 	for _, group := range cluster.Groups {
+		if group.CountKeys() != count/3 {
+			require.Less(t, duration, routing.DefaultQuorumTimeout, "the spread is uneven, and a capacity request may have timed out")
+		}
 		require.Equal(t, count/3, group.CountKeys())
 	}
 }
