@@ -140,9 +140,9 @@ func (c *cluster) searchMemory(node int, patterns secretPatterns) map[string]int
 	return counts
 }
 
-// findLastRecord returns the last record in the log of an idle node.
+// findLastRecord returns the last record in the log of a node.
 func (c *cluster) findLastRecord(node int) (record *groupstate.Record) {
-	rows, err := kv.OpenBolt(filepath.Join(c.copyDirectory(c.GetDataDirectory(node)), "log.db"))
+	rows, err := kv.OpenBolt(filepath.Join(c.copyDisk(node).dataDirectory, "log.db"))
 	require.NoError(c.t, err)
 	defer rows.Close()
 	scope := roster.Scope{ClusterID: c.loadTopology().ClusterID}
@@ -259,7 +259,7 @@ func TestMemoryHoldsNoReplacedMemberKey(t *testing.T) {
 	keys := c.createKeys(1)
 	patterns, prefixes := secretPatterns{}, secretPatterns{}
 	for _, node := range allNodes {
-		store, err := keystore.Open(vfs.OS{}, c.copyDirectory(c.GetKeystoreDirectory(node)), keystore.Options{AllowCopyOnWrite: true})
+		store, err := keystore.Open(vfs.OS{}, c.copyDisk(node).keystoreDirectory, keystore.Options{AllowCopyOnWrite: true})
 		require.NoError(t, err)
 		current, _ := store.GetMemberKeys()
 		require.NoError(t, store.Close())
