@@ -8,7 +8,7 @@ type IndexQuery struct {
 	BootID, Sequence uint64
 }
 
-// IndexAnswer comes only from a member in service, which has every entry that its seat has acknowledged.
+// IndexAnswer comes only from a proven member in service, which has every entry that its seat has acknowledged.
 type IndexAnswer struct {
 	_     struct{} `cbor:",toarray"`
 	Query IndexQuery
@@ -22,7 +22,7 @@ func (m *Member) sendIndexQuery() {
 }
 
 func (m *Member) answerIndexQuery(from seat.Index, query IndexQuery) {
-	if m.config.Ring.IsServing() {
+	if m.config.Ring.HasAllKeys() {
 		m.sendMessage(from, &Message{IndexAnswer: &IndexAnswer{Query: query, Index: m.state.Index}})
 	}
 }

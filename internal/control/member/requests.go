@@ -28,12 +28,12 @@ func (m *Member) buildRequestView() *requests.View {
 	view := &requests.View{
 		RenewalTime: m.config.GetRenewalTime(), Running: m.getRunningSeats(), Stalled: m.getStalledPeers(), RunningIndexes: m.runningIndexes, RemoteLive: m.getRemoteLiveSeats(),
 		Responsive: m.getResponsiveSeats(), State: m.state, Topology: m.topology.Topology, Now: m.getUptime(), Live: m.getLiveSeats(), Intact: m.authority.getIntactPeers().With(m.config.Seat),
-		FilterHolders: m.filterHolders, SendCommand: m.sendCommand, HasLeader: hasLeader, IsServing: m.config.Ring.IsServing(),
+		FilterHolders: m.filterHolders, SendCommand: m.sendCommand, HasLeader: hasLeader, HasAllKeys: m.config.Ring.HasAllKeys(),
 		SendDemand: func(demand *refresh.Demand) { m.sendMessage(leader, &Message{RefreshDemand: demand}) },
 	}
 	sameBranch := (view.Intact & m.peers.seats).Filter(func(i seat.Index) bool { return !m.claimsOtherBranch(i) })
 	view.IsCurrent = func(point *requests.ReadPoint) bool {
-		return view.IsServing && m.barrier.IsPassed(point, m.state, sameBranch)
+		return view.HasAllKeys && m.barrier.IsPassed(point, m.state, sameBranch)
 	}
 	for i := range view.Intact.All() {
 		view.SettledIndexes[i] = m.peers.rows[i].advanceAcknowledgement(m.store)

@@ -98,8 +98,9 @@ type View struct {
 	// SendDemand addresses the leader. It is called only if HasLeader is true.
 	SendDemand func(*refresh.Demand)
 	HasLeader  bool
-	IsServing  bool
-	// IsCurrent is Barrier.IsPassed, and false unless IsServing. A refusal that the log does not decide needs it.
+	// HasAllKeys is false outside service, and for a member that signs only by declare-intact.
+	HasAllKeys bool
+	// IsCurrent is Barrier.IsPassed, and false unless HasAllKeys. A refusal that the log does not decide needs it.
 	IsCurrent func(*ReadPoint) bool
 }
 
@@ -209,7 +210,7 @@ func (pending *pendingRequest) advanceReply(view *View) bool {
 	}
 	if pending.awaitsBarrier && view.IsCurrent(&pending.readPoint) {
 		pending.awaitsBarrier, pending.sendAt = false, 0
-	} else if pending.awaitsBarrier && pending.request.FindOnly && view.IsServing {
+	} else if pending.awaitsBarrier && pending.request.FindOnly && view.HasAllKeys {
 		return false
 	}
 	if pending.awaitedIndex == 0 {
@@ -227,8 +228,8 @@ func (pending *pendingRequest) advanceReply(view *View) bool {
 				}
 			}
 			return pending.reply.Err != nil
-		case decision.Flags.IsOpen && pending.request.FindOnly && !view.IsServing:
-			pending.reply = Reply{Err: apierror.New(apierror.Unavailable, "this member is not in service, so it may lack label %q", pending.request.Label)}
+		case decision.Flags.IsOpen && pending.request.FindOnly && !view.HasAllKeys:
+			pending.reply = Reply{Err: apierror.New(apierror.Unavailable, "this member is unproven or not in service, so it may lack label %q", pending.request.Label)}
 			return true
 		case decision.Flags.IsOpen && pending.request.FindOnly:
 			pending.reply, pending.awaitsBarrier = Reply{Flags: decision.Flags}, !view.IsCurrent(&pending.readPoint)

@@ -87,7 +87,7 @@ func (b logBackend) Submit(_ context.Context, request *auth.Request) (member.Rep
 		State: b.log.State, Topology: b.GetTopology().Topology, Live: seat.Full, Intact: seat.Full,
 		FilterHolders: func(seats seat.Set, _ uint32) seat.Set { return seats },
 		SendCommand:   func(command *groupstate.Command) { b.log.applyCommand(currentFormat, command) },
-		IsServing:     true, IsCurrent: func(*requests.ReadPoint) bool { return true },
+		HasAllKeys:    true, IsCurrent: func(*requests.ReadPoint) bool { return true },
 	}
 	var tracker requests.Tracker
 	tracker.Submit(view, request, func(result requests.Reply) { reply = result })

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
@@ -142,4 +143,27 @@ func TestListOfKeysWaitsForEveryAcknowledgedKey(t *testing.T) {
 	startList()
 	c.WaitUntil(2*time.Second, "the refusal of the isolated member", hasReply)
 	require.Equal(t, apierror.NoQuorum, apierror.GetCode(reply.Err), reply.Err)
+}
+
+func TestFalseDeclareIntactHidesNoKeyOrLabel(t *testing.T) {
+	c := startUncheckedCluster(t)
+	stale, restored := c.Nodes[0], c.Nodes[3]
+	killNodes(c.Nodes[:3]...)
+	snapshot := restored.Disk.Clone()
+	c.waitForLeader(c.Nodes[3:]...).RequireCall(c.AuthorizeRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, Label: "user"}))
+	killNodes(c.Nodes[:]...)
+	restored.RestoreBlocks(snapshot)
+	restored.Reboot()
+	startNodes(c.Nodes[:4]...)
+	c.requireUnproven(restored)
+	c.declareIntact(restored)
+	c.WaitUntil(recoveryTimeout, "4 members to sign", func() bool { return stale.Ring.IsServing() && restored.Ring.IsServing() })
+
+	var list member.Reply
+	stale.Member.Submit(c.AuthorizeRequest(auth.Request{Operation: auth.ListKeys}), func(result member.Reply) { list = result })
+	replies := []*member.Reply{&list, c.startLookup(stale, "user"), c.startLookup(restored, "user")}
+	c.AdvanceTime(10 * time.Second)
+	for index, reply := range replies {
+		assert.True(t, apierror.GetCode(reply.Err).IsRetryable(), "reply %d: %+v", index, reply)
+	}
 }
