@@ -9,7 +9,8 @@ request signing, key ID decoding, BIP-32 and BIP-341 derivation and shard file r
 A second model, which had written none of the product either, brought it up to the behaviour after release 51e2c67 and added P8 and P9.
 It wrote the rules from the same sources, and read product code only afterwards, to explain findings. A third, which had also written
 none of it, added owner sets, passkeys, recovery, several operators, the CA, the agent and fleets on other machines in the same way. A fourth brought it up to the behaviour
-after release 5de5922; it read product code only to explain findings, and other tests to [review their changes](test-changes.md). A fifth, which had written none of the product, added the orders of format 5, `fleet recover`, imports, namespaces and session keys in the same way. This is a model-written
+after release 5de5922; it read product code only to explain findings, and other tests to [review their changes](test-changes.md). A fifth, which had written none of the product, added the orders of format 5, `fleet recover`, imports, namespaces and session keys in the same way.
+A sixth added the recoveries from lost logs and shards, withdrawals and a restored operator directory. This is a model-written
 check, and no audit.
 
 ## What the documents promise
@@ -46,7 +47,13 @@ check, and no audit.
 | wallets, security | An import keeps the public key and chain code, can be repeated, and is a `conflict` for another private key. | yes, through the Go SDK; not that no server learns the key |
 | api | A label is unique within a namespace. A limited credential signs with, reads, changes, finds and lists no key of another. | yes |
 | api | A session key only signs, with one key, until its expiry, `RevokeSessions`, `SetOwner` or `fleet recover`. | yes; not the end by a completed recovery |
-| api, operations | `fleet recover --from-snapshots` and `--member-key`, `restore-keys`, `replace --force` and `--withdraw`, `set-address`, `configure`, `renew`, conflicting operator directories, fairness among credentials, connection limits, upgrades | no |
+| api | `ListKeys` omits no acknowledged key. | yes, for one namespace through the Go SDK |
+| runbook | After the loss of all 7 logs, `fleet recover --from-snapshots` keeps all but the last seconds, and the group signs nothing until `resume-signing`. | yes, also across a restart of 4 members |
+| runbook | After the loss of 4 to 6 logs, `fleet recover --member-key` keeps the shares, and `restore-keys` adds the lost keys as disabled, with their request IDs and labels. | yes; not two branches that assign one slot, or the printed differences |
+| runbook | `declare-shards-lost` makes the members current, erases nothing, and ends when a fourth share returns. | yes |
+| operations | `replace --force` makes the peers refuse the node at once, and `--withdraw` cancels a replacement that is not applied. | yes; not the reversal of an applied one |
+| operations | An old backup of the operator directory undoes no order. | yes, for a revocation |
+| api, operations | `replace --lost-group`, `set-address`, `configure`, `renew`, concurrent operator directories, rescue copies, the agent's KMS API, fairness among credentials, connection limits, upgrades | no |
 
 ## Promises and rules
 
@@ -70,6 +77,7 @@ A member counts as current from its own status report until the next fault or an
 | P8 order | A first attempt never succeeds while a group that the order needs has fewer than 4 proven members running. No attempt fails while 4 members of each such group vote. Repetitions succeed within 60 s. `readmit` and `declare-intact` never fail. |
 | import, namespace | An import is a creation under all its rules, and returns the importer's public key. Derived signatures verify under the importer's chain code. Each key is in the namespace of its request, and a limited credential's list has exactly that namespace. |
 | session key | It never signs after its expiry, or after an acknowledged end of sessions that began after its certificate was made. It is refused only if one of these may have happened. |
+| data loss | No signature is returned from the loss of all logs until `resume-signing`, and only then may an enabled key get `key_disabled`. P6 and P7 skip only the lost shard, until its next refresh. A deletion that was reported as final only on a lost branch may be undone. Every key, also of a lost branch, must sign at the end. |
 | P9 overload | During an overload the only refusal is `overloaded`, within 2 s. From 2 s after it, the P6 rule applies again. |
 | placement | One of 60 keys that new clients with the first topology create is in the added group. |
 | key state, owner | Each is a register. Every signature, change, refusal and confirmed read must be explained by a write that no acknowledged write has superseded. A change without a definite answer may take effect at any later time. A repeated request ID is no new write. From a false `declare-intact` until 2 s after the informed members have started, this rule and P2 skip that member's signatures and its group's denials of `Sign`. |
@@ -97,8 +105,9 @@ concurrent requests with mismatched signatures, and a valid one while they wait.
 Every 20 s the operators take one step: the first migrates to 2 of 3, and the others replace an operator, try an order with one approval, replace
 and retire the CA, or move the checkpoints. In each group 4 keys start a recovery of 5 minutes, of which one completes.
 
-The seed shuffles 31 scenarios, and each group starts at another third of them. After a fifth of the duration the third group is
-added under load, and one group is overloaded.
+The seed shuffles 33 scenarios, and each group starts at another third of them. After a fifth of the duration the third group is
+added under load, and one group is overloaded. The 3 scenarios that lose data run last, beside the signing load alone: the runbook has the operator
+repeat the lost changes from their own records, and the check can do that only for a scenario's own.
 
 | fault | scenarios |
 | --- | --- |
@@ -110,7 +119,8 @@ added under load, and one group is overloaded.
 | restore | 1 to 3 whole nodes, from before a refresh; 3 of exactly 4 that acknowledged changes, started beside the 3 that missed them while the fourth is down, with or without their witnesses; 1 such member, with a false `declare-intact` |
 | reboot | 3; all 7, of which 6 return first; one while 3 are down, with `declare-intact`; 4 to 6, while the others are destroyed and then replaced; 4 to 6 with `fleet recover`, while 1 to 3 of exactly 4 acknowledgers are silent |
 | overload | 720 closed-loop callers of ECDSA for 4 s, with 7 members and with 4 |
-| operator | expiry of 1, 4 or 7, or `declare-lost`, and `readmit`; 1 to 3 destroyed and replaced, one by one or in one order; 4 stopped, with a move of the root; a rolling restart with `drain` |
+| operator | expiry of 1, 4 or 7, or `declare-lost`, and `readmit`; 1 to 3 destroyed and replaced, one by one or in one order; 4 stopped, with a move of the root; a rolling restart with `drain`; a forced replacement of one of exactly 4 holders, and its withdrawal; an operator directory restored from before a revocation |
+| data loss | all 7 logs, just after a refresh and a disabling; 4 to 6 logs and signed snapshots, with 6 creations and 10 s of refreshes and member keys that the others lack; one shard's file on 4 members |
 
 A goroutine records each time that it wakes 20 ms late. A late answer is inconclusive only if those stalls
 cover the excess, and a refusal only if they total 500 ms. Inconclusive findings are printed and fail the run
@@ -141,9 +151,9 @@ Disks and audit logs are not read, so P3, the stored epochs of P2, P4's catch-up
 - Secrecy: that no process holds a whole key (P6), that stolen state becomes useless (P7), and that retained
   updates rebuild nothing (P3). It reads files, not free blocks or memory.
 - On one machine, durability under power loss. `SIGKILL` keeps the page cache, so a missing `fsync` passes.
-- On one machine, partitions between running nodes. Anywhere, clock errors, full disks and corrupt members.
+- Clock errors, full disks and corrupt members.
 - A real authenticator, passkeys through the CLI, and a topology that a quorum of former operators has signed.
-- The even pace of P7, attestations other than through the SDK, `ListKeys`, gRPC and the TypeScript SDK.
+- The even pace of P7, attestations other than through the SDK, gRPC and the TypeScript SDK.
 - A node's bound of 1.72 s for `Sign`, which starts when it has received the body. The rule is the client's 2 s.
 - The limits on requests in progress (8,192, and 4 for `PushTopology`), and the 10 s for a body.
 - Creations of several batches: a call has at most 4 keys.
@@ -418,3 +428,23 @@ That also showed a false sentence in `docs/api.md`, by which the delay starts ag
 
 **The violation of seed 2 is open.** A credential that had been revoked 2.4 s earlier signed 0.7 s after 3 members were paused, and got `no_quorum` after 1.75 s in place of `unauthenticated`.
 The 4 running members had the revocation. Each waits 300 ms before it refuses a credential, and the failovers past the paused members probably came between those waits; that is not traced. Nothing was signed.
+
+## Lost logs and shards, and the final code
+
+The release build ran with its directories on tmpfs. Each run had its cores to itself, on a host of 32 whose other cores were busy. No seed had been used before.
+
+| commit | seed | cores | scenarios | signatures | violations | inconclusive |
+| --- | --- | --- | --- | --- | --- | --- |
+| ad3d212d | 7101 | 12 | the earlier 31, the growth and the overload | 65,399 | 1 omitted key in a list, 2 of P6 | 0 |
+| ad3d212d | 7102 | 4, at 50 sign calls per second | the 5 new ones | 8,570 | 0 | 1 |
+
+On 12 cores the checker's longest stall was 57 ms, and none of 107,200 answers was late. So the 101 inconclusive answers of seed 5 came from its 8 saturated cores.
+The one of seed 7102 was `overloaded` after 1.65 s, during which the checker, and so its SDK, was stalled for 1.4 s.
+
+| finding | cause | resolution |
+| --- | --- | --- |
+| `ListKeys` omitted an acknowledged key, 0.3 s after a false `declare-intact`. | The declared member is in service, so it answered the [read barrier](bug-unconfirmed-refusals.md) of 3 stale members. In the simulator, a lookup then also reported a used label as unused. The order is documented to permit only signing. | Fixed: an unproven member neither answers nor passes the barrier. `TestFalseDeclareIntactHidesNoKeyOrLabel` fails without that. After a true order beside only 3 others, lists and lookups of unused labels are now refused too. |
+| The SDK, signing through a member, returned `no_quorum` and `overloaded` after 1 ms, while 4 members signed. That was 0.7 and 1.1 s after the other 3 resumed. | A resumed member refused at once while it caught up: requests over JSON show that. The router returns one member's refusal only if its budget cannot pay for another attempt. Earlier outages had given this client 136 `no_quorum`, each after several failovers that overdraw the budget, and only a signature refills it, by a tenth of an attempt. The balance itself was not recorded. | **Open**, with `TestStaleCoordinatorCausesNoRefusalAfterAnOutage`. The budget keeps retries from prolonging an overload, so a change needs those measurements again. A member that lacks log entries could instead answer `unavailable`, whose failover is free. |
+
+One manual run lost 6 logs after a deletion had become final on them, and its shares were erased. After `fleet recover` the key was `deleted`, and the shard's other key signed.
+`delays_cancelled` still named that key among those whose deletion had ended.

@@ -224,6 +224,7 @@ func (c *checker) checkSignatures() {
 		for _, node := range e.Signers {
 			areSignersValid = areSignersValid && slices.Contains(listMembers(getShardID(e.KeyID).group), node) && !c.nodes[node].absent.coversRange(e.Start, e.End)
 		}
+		c.require(ruleKeyState, !c.signingHolds[getShardID(e.KeyID).group].coversRange(e.Start, e.End), e, "signed before fleet resume-signing")
 		c.require(ruleSigners, areSignersValid, e, "signers %v are not 4 distinct running members", e.Signers)
 	}
 }
@@ -243,6 +244,10 @@ func (c *checker) checkTiming() {
 		}
 		if e.Code == "overloaded" && c.overloads.overlapsRange(e.Start-overloadRecoveryTime, e.End) {
 			c.noteCounts["allowed refusal: overloaded during an overload or within 2 s after it"]++
+			continue
+		}
+		if e.IsRetryable && c.lostShards[getShardID(e.KeyID)].overlapsRange(e.Start, e.End) {
+			c.noteCounts["allowed refusal: 4 members lack the shard"]++
 			continue
 		}
 		rule := ruleAvailability
@@ -306,10 +311,10 @@ func (c *checker) checkEpochs() {
 				since := e.Start - refreshInterval
 				if sameEpoch[0].End > since {
 					c.checkCounts[ruleRefreshAge]++
-				} else if c.canRefresh(id.group, since, e.Start) {
+				} else if c.canRefresh(id.group, since, e.Start) && !c.lostShards[id].overlapsRange(since, e.Start) {
 					c.require(ruleRefreshAge, false, e, "epoch %d has signed for %v", epoch, e.Start-sameEpoch[0].End)
 				} else {
-					c.noteCounts["allowed overdue epoch: fewer than 4 members voted during a part of the interval"]++
+					c.noteCounts["allowed overdue epoch: fewer than 4 members voted, or had the shard, during a part of the interval"]++
 				}
 			}
 		}
@@ -359,7 +364,7 @@ func (c *checker) checkObservations() {
 
 func (c *checker) checkErrors() {
 	for _, e := range c.events {
-		if e.Code == "key_not_found" && c.mayMissChanges(e) {
+		if e.Code == "key_not_found" && c.mayMissChanges(e) || c.mayBeHeld(e) {
 			continue
 		}
 		if e.ExpectedCode != "" {

@@ -105,7 +105,9 @@ func (c *checker) checkLifecycles() {
 		if isKeyChange(e.Op) && (e.Code == "" || e.IsRetryable && e.Outcome != outcomeRejected && !rejections.coversRequest(e)) {
 			model.addAttempt(e)
 		}
-		if e.Code == "key_deleted" || (len(e.Keys) == 1 && e.Keys[0].State == "deleted") {
+		isDeleted := e.Code == "key_deleted" || (len(e.Keys) == 1 && e.Keys[0].State == "deleted")
+		// A recovery order undoes a deletion that became final only on a lost branch.
+		if isDeleted && !c.lostBranches[getShardID(e.KeyID).group].overlapsRange(e.Start, e.End) {
 			model.deletedAt = min(model.deletedAt, e.End)
 		}
 		if e.Op == "get_key" && e.IsConfirmed {
@@ -123,6 +125,8 @@ func (c *checker) checkLifecycles() {
 		// The copy of a rejected request gets the first one's code, whatever the key's present state.
 		if c.mayMissChanges(e) {
 			c.noteCounts["key state and owner not checked: Sign after a false declare-intact"]++
+		} else if c.mayBeHeld(e) {
+			c.noteCounts["allowed refusal: key_disabled before fleet resume-signing"]++
 		} else if !e.IsRetryable && e.Session != nil {
 			c.checkSessionAnswer(models[e.KeyID], e)
 		} else if !e.IsRetryable && (e.Label != probeRejectedCopy || e.Code == "") {

@@ -26,7 +26,10 @@ func getOrderQuorums(label string, rootGroup int, allGroups []int) orderQuorums 
 		return orderQuorums{nil, []int{target / groupSize}}
 	case "node replace":
 		return orderQuorums{[]int{target / groupSize}, []int{target / groupSize}}
-	case "fleet recover", "fleet resume-erasure", "fleet move-root":
+	case "node restore-keys":
+		node, _ := strconv.Atoi(words[2])
+		return orderQuorums{[]int{node / groupSize}, []int{node / groupSize}}
+	case "fleet recover", "fleet resume-erasure", "fleet resume-signing", "fleet declare-shards-lost", "fleet move-root":
 		return orderQuorums{[]int{target}, []int{target}}
 	case "credential revoke", "fleet set-operators":
 		return orderQuorums{allGroups, allGroups}

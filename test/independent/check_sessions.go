@@ -3,6 +3,7 @@ package main
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -12,7 +13,7 @@ const clockTolerance = 100 * time.Millisecond
 // addRecoveryOrders adds each attempt at `fleet recover` for group as a write that ends all sessions.
 func (c *checker) addRecoveryOrders(m *keyModel, group int) {
 	for _, order := range c.recoveryOrders {
-		if order.Label == "fleet recover --group "+strconv.Itoa(group) {
+		if strings.HasSuffix(order.Label, " --group "+strconv.Itoa(group)) {
 			w := &write{interval: interval{order.Start, endOfTime}, first: order}
 			if order.Observed == "success" {
 				w.end = order.End

@@ -258,6 +258,7 @@ var plantedViolations = []plantedViolation{
 		e.SigningOwner, e.NewOwner = secondOwner, secondOwner
 	}},
 	{ruleDeletion, "early", func(f *fixture) { f.addRequest("schedule_deletion", ""); f.addRequest("sign", "key_deleted") }},
+	{ruleDeletion, "undone without a lost log", func(f *fixture) { f.addUndoneDeletion(0) }},
 	{ruleDeletion, "late cancellation", func(f *fixture) {
 		f.addRequest("schedule_deletion", "")
 		f.now += 2*time.Second + deletionGrace
@@ -354,6 +355,13 @@ var plantedViolations = []plantedViolation{
 		f.addInterval("false_declaration", time.Second)
 		f.addSignatureBy(0, "", []int{1, 2, 3, 4})
 	}},
+	{ruleKeyState, "signs during a hold", func(f *fixture) { f.addInterval("signing_held", time.Second); f.addSignature(0, "") }},
+	{ruleKeyState, "refused after a hold", func(f *fixture) {
+		f.addInterval("signing_may_be_held", time.Second)
+		f.now += 2 * time.Second
+		f.addRequest("sign", "key_disabled")
+	}},
+	{ruleAvailability, "refused beside another lost shard", func(f *fixture) { f.addLostShard(1); f.addRequest("sign", "no_quorum") }},
 	{ruleOrder, "readmit fails with 3", func(f *fixture) {
 		f.killNodes(4)
 		f.addEvent(event{Op: "order", Label: "node readmit 3 4", Count: 1, Observed: "failure"})
@@ -399,6 +407,22 @@ func (f *fixture) addDeclaration(op string) {
 	f.killNodes(3)
 	f.addInterval(op, 2*settleTime)
 	f.now += settleTime
+}
+
+// addUndoneDeletion reports a deletion as final after the start of a lost branch of branchDuration. The key signs after a recovery order.
+func (f *fixture) addUndoneDeletion(branchDuration time.Duration) {
+	f.addRequest("schedule_deletion", "")
+	f.now += 2 * time.Second
+	f.addInterval("lost_branch", branchDuration)
+	f.addRequest("sign", "key_deleted")
+	f.addEvent(event{Op: "scenario", Label: "restore_keys"})
+	f.addRequest("enable_key", "")
+	f.addSignature(0, "")
+}
+
+// addLostShard makes the shard of the key at keyIndex lost for the next second.
+func (f *fixture) addLostShard(keyIndex int) {
+	f.addEvent(event{Op: "lost_shard", KeyID: f.keys[keyIndex].KeyID}).End += time.Second
 }
 
 // addMemberKeys adds observations of node 0's member key, one refresh interval apart.
@@ -503,6 +527,12 @@ func TestCheckerAcceptsAllowedHistories(t *testing.T) {
 			f.now += time.Second
 			f.addSignature(0, "")
 		},
+		"deletion on a lost branch": func(f *fixture) { f.addUndoneDeletion(time.Second) },
+		"refusal during a hold": func(f *fixture) {
+			f.addInterval("signing_may_be_held", time.Second)
+			f.addRequest("sign", "key_disabled")
+		},
+		"refusal for a lost shard":   func(f *fixture) { f.addLostShard(0); f.addRequest("sign", "no_quorum") },
 		"refusal during an overload": func(f *fixture) { f.addInterval("overload", time.Second); f.addRequest("sign", "overloaded") },
 		"newer topology ends the wait": func(f *fixture) {
 			f.addOrder("credential add c", "success")

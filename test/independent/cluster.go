@@ -77,17 +77,22 @@ func (c *cluster) runOrder(rule string, arguments ...string) bool {
 func (c *cluster) repeatOrder(rule, label string, attemptOrder func() error) bool {
 	result := event{Op: "expectation", Rule: rule, Start: getTime(), Label: label, Expected: "success"}
 	for attemptCount := 1; result.Observed != "success" && getTime() < result.Start+recoveryTimeout; attemptCount++ {
-		attempt := event{Op: "order", Start: getTime(), Label: result.Label, Count: attemptCount, Observed: "success"}
-		if err := attemptOrder(); err != nil {
-			attempt.Observed, attempt.Detail = "failure", err.Error()
-		}
-		c.addEvent(attempt)
+		attempt := c.recordOrderAttempt(label, attemptCount, attemptOrder)
 		if result.Observed, result.Detail = attempt.Observed, attempt.Detail; result.Observed != "success" {
 			time.Sleep(500 * time.Millisecond)
 		}
 	}
 	c.addEvent(result)
 	return result.Observed == "success"
+}
+
+func (c *cluster) recordOrderAttempt(label string, attemptCount int, attemptOrder func() error) event {
+	attempt := event{Op: "order", Start: getTime(), Label: label, Count: attemptCount, Observed: "success"}
+	if err := attemptOrder(); err != nil {
+		attempt.Observed, attempt.Detail = "failure", err.Error()
+	}
+	c.addEvent(attempt)
+	return attempt
 }
 
 // startCluster creates the cluster with the first groups, or adds the others to it.

@@ -31,6 +31,8 @@ type shardLocation struct{ node, shard int }
 
 type shardVersion struct{ file, shares []byte }
 
+func getShardFileName(shard int) string { return fmt.Sprintf("data/shards/shard-%04d.sealed", shard) }
+
 // openShardFile tries the key of every keystore slot, and returns the plaintext or nil.
 func openShardFile(file, keystore []byte, shard int) []byte {
 	if len(file) < shardHeaderSize+shardNonceSize {
@@ -55,7 +57,7 @@ func openShardFile(file, keystore []byte, shard int) []byte {
 // The caller holds diskMutex.
 func (c *cluster) readShard(location shardLocation) (epoch uint64, keystore []byte) {
 	for range 3 { // a refresh between the two reads erases the file's key
-		file, _ := os.ReadFile(c.getNodePath(location.node, fmt.Sprintf("data/shards/shard-%04d.sealed", location.shard)))
+		file, _ := os.ReadFile(c.getNodePath(location.node, getShardFileName(location.shard)))
 		keystore, _ = os.ReadFile(filepath.Join(c.getKeystorePath(location.node), "keystore"))
 		if plaintext := openShardFile(file, keystore, location.shard); plaintext != nil {
 			epoch = binary.BigEndian.Uint64(plaintext)

@@ -47,7 +47,7 @@ func main() {
 	flag.IntVar(&o.ratePerSecond, "rate", 120, "sign calls per second in the open loop")
 	flag.StringVar(&o.outputDirectory, "output-directory", "", "new directory for the cluster and history.jsonl (default: a temporary one)")
 	flag.Func("scenario", "run only this scenario, without the growth and the overload; repeatable", func(name string) error {
-		if !slices.ContainsFunc(scenarios, func(s scenario) bool { return s.name == name }) {
+		if !slices.ContainsFunc(slices.Concat(scenarios, dataLossScenarios), func(s scenario) bool { return s.name == name }) {
 			return errors.New("no scenario has this name")
 		}
 		o.scenarioNames = append(o.scenarioNames, name)
@@ -192,7 +192,8 @@ func (w *workload) runPhases(o options) {
 	order := slices.Clone(scenarios)
 	newRandom().Shuffle(len(order), func(a, b int) { order[a], order[b] = order[b], order[a] })
 	isComplete := len(o.scenarioNames) == 0
-	order = slices.DeleteFunc(order, func(s scenario) bool { return !isComplete && !slices.Contains(o.scenarioNames, s.name) })
+	isExcluded := func(s scenario) bool { return !isComplete && !slices.Contains(o.scenarioNames, s.name) }
+	order = slices.DeleteFunc(order, isExcluded)
 	// Each group starts at another part of the order, so together they run all scenarios.
 	partSize := (len(order) + groupCount - 1) / groupCount
 	var injectors []*injector
@@ -215,7 +216,10 @@ func (w *workload) runPhases(o options) {
 	}
 
 	w.exceedRateLimit(newRandom())
-	startClient(func(random *rand.Rand) { w.runSigning(ctx, random, o.ratePerSecond) })
+	var signing sync.WaitGroup
+	signingContext, stopSigning := context.WithCancel(context.Background())
+	signingRandom := newRandom()
+	signing.Go(func() { w.runSigning(signingContext, signingRandom, o.ratePerSecond) })
 	startClient(func(random *rand.Rand) { w.runRevocation(ctx, random) })
 	startClient(func(random *rand.Rand) { w.runLabels(ctx, random) })
 	startClient(func(random *rand.Rand) { w.runOwnerProbes(ctx, random) })
@@ -234,6 +238,9 @@ func (w *workload) runPhases(o options) {
 		log.Printf("recording; end all faults by %s", deadline.UTC().Format(time.TimeOnly))
 		time.Sleep(o.duration)
 		isHealthy = w.expectCurrent(w.listNodes()...)
+	} else if len(order) == 0 {
+		time.Sleep(o.duration)
+		isHealthy = true
 	} else if !isComplete {
 		isHealthy = runInjectors(injectors, len(order), deadline)
 	} else if isHealthy = runInjectors(injectors, 2, time.Now().Add(o.duration/5)) && w.addGroups(newRandom()); isHealthy {
@@ -244,6 +251,11 @@ func (w *workload) runPhases(o options) {
 	}
 	stopClients()
 	clients.Wait()
+	if lossOrder := slices.DeleteFunc(slices.Clone(dataLossScenarios), isExcluded); isHealthy && !w.isExternal && len(lossOrder) > 0 {
+		isHealthy = runDataLossScenarios(injectors, lossOrder, newRandom())
+	}
+	stopSigning()
+	signing.Wait()
 
 	if isHealthy {
 		log.Printf("signing with all %d keys", len(w.copyKeys()))
@@ -268,6 +280,18 @@ func (w *workload) runPhases(o options) {
 		w.addEvent(event{Op: "expectation", Rule: ruleProcess, Node: node, Label: "stack traces in node.log",
 			Expected: "0", Observed: strconv.Itoa(strings.Count(string(output), "\ngoroutine "))})
 	}
+}
+
+// runDataLossScenarios runs each scenario once, on the groups in turn, and reports whether they recovered.
+func runDataLossScenarios(injectors []*injector, order []scenario, random *rand.Rand) bool {
+	firstGroup := random.IntN(len(injectors))
+	for index, next := range order {
+		groupInjector := injectors[(firstGroup+index)%len(injectors)]
+		if groupInjector.schedule = []scenario{next}; !groupInjector.runSchedule(groupInjector.runCount+1, time.Time{}) {
+			return false
+		}
+	}
+	return true
 }
 
 // runInjectors runs the schedules concurrently, and reports whether every group recovered.

@@ -294,6 +294,42 @@ func (i *injector) moveRoot() {
 	i.sendRequestAs(identity, newSignRequest(random, key, 0))
 }
 
+// restoreOperatorDirectory puts back a copy of the operator directory from before a revocation that 3 members have missed,
+// and gives another order. That must take effect, and the credential must stay revoked.
+func (i *injector) restoreOperatorDirectory() {
+	id := fmt.Sprintf("restored-%d-%d", i.group, i.runCount)
+	revoked, err := i.addCredential(id, "sign")
+	if i.requireSuccess(err); err != nil {
+		return
+	}
+	defer i.closeCredential(revoked)
+	copyFiles := func(sourceSuffix, destinationSuffix string) {
+		for _, name := range []string{"manifest.json", "topology.json"} {
+			path := filepath.Join(i.directory, name)
+			i.copyDirectory(path+sourceSuffix, path+".new")
+			i.requireSuccess(os.Rename(path+".new", path+destinationSuffix))
+		}
+	}
+	i.orderMutex.Lock()
+	copyFiles("", ".backup")
+	i.killNodes(i.members[:3]...)
+	i.revokeCredential(id, "credential", "revoke", id)
+	copyFiles(".backup", "")
+	i.startNodes(i.members[:3]...)
+	i.orderMutex.Unlock()
+	added, err := i.addCredential(id+"-next", "sign")
+	if i.requireSuccess(err); err != nil {
+		return
+	}
+	defer i.closeCredential(added)
+	random := rand.New(rand.NewPCG(i.random.Uint64(), 0))
+	for range 10 {
+		for _, identity := range []*credential{revoked, added} {
+			i.sendRequestAs(identity, newSignRequest(random, i.pickKey(random, true), 0))
+		}
+	}
+}
+
 // revokeCredential runs the order in arguments, and records the revocation. The caller holds orderMutex.
 func (c *cluster) revokeCredential(id string, arguments ...string) {
 	if start := getTime(); c.runOrder(ruleOrder, arguments...) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -61,6 +62,8 @@ var scenarios = []scenario{
 	{"expire_group", func(i *injector) { i.expireMajority(groupSize) }},
 	{"declare_lost", (*injector).declareLostAndReadmit},
 	{"replace", (*injector).replaceDestroyedNodes},
+	{"withdraw_replacement", (*injector).withdrawReplacement},
+	{"restore_operator_directory", (*injector).restoreOperatorDirectory},
 	{"rolling_restart", (*injector).restartWithDrain},
 }
 
@@ -392,6 +395,25 @@ func (i *injector) replaceDestroyedNodes() {
 	for _, node := range targets {
 		i.replaceNodes(node)
 	}
+}
+
+// withdrawReplacement forces the replacement of one of exactly 4 members with the latest shares, and withdraws it.
+// That member must keep its shares and its seat, also when the 3 others return.
+func (i *injector) withdrawReplacement() {
+	i.orderMutex.Lock()
+	defer i.orderMutex.Unlock()
+	absent, node := i.members[:3], i.members[3]
+	signRepeatedly := i.changeKeysAfter(func() { i.killNodes(absent...) })
+	i.createAndRefresh(node)
+	i.killNodes(node)
+	arguments := []string{"node", "replace", "--force", strconv.Itoa(node)}
+	i.recordOrderAttempt(strings.Join(arguments, " "), 1, i.newOrder(false, arguments...)) // fails, but 3 members store it
+	i.startUnproven([]int{node}, func() { i.expectState(ruleReplace, node, node, "frozen", 10*time.Second) })
+	arguments[2] = "--withdraw"
+	i.repeatOrder(ruleReplace, strings.Join(arguments, " "), i.newOrder(false, arguments...))
+	i.expectCurrent(i.members[3:]...)
+	i.createAndRefresh(node)
+	signRepeatedly(func() { i.startNodes(absent...) })
 }
 
 func (i *injector) restartWithDrain() {

@@ -71,6 +71,12 @@ type timeline struct {
 	abandonments [groupCount]intervalSet
 	// suspensions are the scenarios in which a recovery order only suspends the pending delays, because no log is lost.
 	suspensions [groupCount]intervalSet
+	// In signingHolds each group certainly awaits `fleet resume-signing`, and in possibleHolds it may.
+	signingHolds, possibleHolds [groupCount]intervalSet
+	// lostBranches are the times whose log entries each group has lost.
+	lostBranches [groupCount]intervalSet
+	// lostShards are the times from the loss of a shard's files on 4 members until its next refresh.
+	lostShards map[shardID]intervalSet
 	// recoveryOrders are the attempts at `fleet recover`.
 	recoveryOrders []event
 	// growthStart is when the command that adds groups started, or endOfTime.
@@ -105,7 +111,7 @@ func (n *nodeTimeline) inferOutage(e event) (isFaulty bool) {
 
 // buildTimeline needs events in the order of their start.
 func buildTimeline(events []event) *timeline {
-	t := &timeline{growthStart: endOfTime}
+	t := &timeline{growthStart: endOfTime, lostShards: map[shardID]intervalSet{}}
 	for _, e := range events {
 		node := &t.nodes[e.Node]
 		switch {
@@ -118,10 +124,18 @@ func buildTimeline(events []event) *timeline {
 			t.overloads = append(t.overloads, interval{e.Start, e.End})
 		case e.Op == "scenario" && e.Label == "reboot_and_recover":
 			t.suspensions[e.Group] = append(t.suspensions[e.Group], interval{e.Start, e.End})
-		case e.Op == "scenario" && e.Label == "reboot_and_replace":
+		case e.Op == "scenario" && slices.Contains([]string{"reboot_and_replace", "recover_from_snapshots", "restore_keys"}, e.Label):
 			t.abandonments[e.Group] = append(t.abandonments[e.Group], interval{e.Start, e.End})
 		case e.Op == "order" && strings.HasPrefix(e.Label, "fleet recover"):
 			t.recoveryOrders = append(t.recoveryOrders, e)
+		case e.Op == "signing_held":
+			t.signingHolds[e.Group] = append(t.signingHolds[e.Group], interval{e.Start, e.End})
+		case e.Op == "signing_may_be_held":
+			t.possibleHolds[e.Group] = append(t.possibleHolds[e.Group], interval{e.Start, e.End})
+		case e.Op == "lost_branch":
+			t.lostBranches[e.Group] = append(t.lostBranches[e.Group], interval{e.Start, e.End})
+		case e.Op == "lost_shard":
+			t.lostShards[getShardID(e.KeyID)] = append(t.lostShards[getShardID(e.KeyID)], interval{e.Start, e.End})
 		case e.Op == "add_groups":
 			t.growthStart = e.Start
 		case e.Op == "unproven":
@@ -211,6 +225,11 @@ func (t *timeline) lacksQuorum(group int, start, end time.Duration) bool {
 		return !slices.ContainsFunc([]intervalSet{node.absent, node.unproven, node.declaredIntact, node.expired},
 			func(s intervalSet) bool { return s.coversRange(start, end) })
 	}) < quorumSize
+}
+
+// mayBeHeld reports whether e is the refusal of a Sign request by a group that may await `fleet resume-signing`.
+func (t *timeline) mayBeHeld(e event) bool {
+	return e.Op == "sign" && e.Code == "key_disabled" && t.possibleHolds[getShardID(e.KeyID).group].overlapsRange(e.Start, e.End)
 }
 
 // mayMissChanges reports whether e is a Sign request under the one exception to P2 and P8, a false declare-intact.
