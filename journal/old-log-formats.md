@@ -21,7 +21,7 @@ At 9fe3d9d, the live state machine did that with conditions on the entry's forma
 | choice | reason |
 | --- | --- |
 | The conversion is in memory | A crash repeats it from the stored snapshot. It touches no shard file and no archive. |
-| A view before the barrier | The vault, the key ring and the authority read one type of state. The view has no names, so its cost per entry depends on the shards only. |
+| A view before the barrier | The share store, the key ring and the authority read one type of state. The view has no names, so its cost per entry depends on the shards only. |
 | A new group crosses the barrier too | A member that is restored to an unused store must replay an old log from its start. |
 | The barrier changes no roster | A key recovery names a roster's digest. So votes and pages pass the side of the barrier as an argument. |
 | An old entry after the barrier is malformed | Before, a rotation of format 2 still changed the roster at any time. |
@@ -41,6 +41,36 @@ The simulator loads the fixtures. Cutting the power of all 7 nodes at each of up
 The test now divides the writes among the 6 nodes with equal logs, and repeats only the lagging member for each of its writes. That took 45 s.
 
 An upgrade from the binary of 9fe3d9d, with one member down, refused none of 600 signatures. The longest gap was 1.1 s.
+
+## What remains outside the migration
+
+Only `migration` applies an entry of formats 1 to 4. The goal was that no other package knows any of their rules, and that is **not met**.
+A search for what a refactoring could still move found nothing: each remainder is data that format 5 stores, or that its messages carry.
+
+| remainder | why it stays |
+| --- | --- |
+| `Placement.HasUnboundKeys` | A stored bit of each name. A recovery order of format 5 withdraws such names after the shared index, because two branches can give out the same key without a tweak. The order may come at any later time. |
+| `Placement.IsIndependent`, sent as `IsLegacy` and `HasLegacyLabel` | A stored bit too. It lets a label and a request ID keep two different keys, and marks a pass that does not tell its name, which `restore-keys` compares. The label and the ID can be in different groups, so no group's conversion can decide it. |
+| `Format1IDs`, `NameConversion` and the command `NamePage` | The groups cross their barriers at different times, so they exchange these names afterwards, in entries of format 5. `migration/format1` has the rules, and `groupstate/nameconversion.go` is the adapter. |
+| `placement/format1batch.go` | The state has only hashes of `ID`, `ID#1` and so on, so only a request can relate the batches, by queries to other groups. The file makes those queries, with the service's routing and votes. `format1.Creation` has the rules. |
+| `Route.IsFormat1`, and a constant in the key of a rejection | A route is a CBOR array in entries of format 5 too, and the converted rejections keep their keys. Removing either changes stored bytes. |
+| The second history in `FindDecision`, and the record that `recordLabel` clears | The conversion copies those records as they are. Their keys are hashes, which do not show the kind of request. |
+| `Adoption`, `Transfer`, `KeyImport`, `Ancestors` and `ChainedRevocations` in `topology` | Fields of signed documents, which stay in force until an operator signs a successor, so no conversion can rewrite them. Format 5 compares such documents, and treats an unlogged `Adoption` as a lost log. Only `format4` applies a `Transfer` or a `KeyImport`; the commands name them to clear them. |
+| `ParseWithoutOrders`, `AuthenticateStatement` and `Rules.HasStrictEncoding` | The first two are steps of the current functions. The third is two conditions in the passkey parser, and moving it would copy that parser. `format4` decides when each applies. |
+
+Removing the first six needs a format 6 that rewrites the records, or gives up the promise that an old name returns its key.
+
+## The fixture of format 5
+
+It adds 6 imported keys, of which 2 have a given chain code, one label in 3 namespaces, keys with both names, revoked sessions, a replaced seat,
+a credential with a namespace, a revoked one, and a readmit order that no body covers yet. The lagging member missed the last two, a creation in a namespace and a revocation of sessions.
+
+Each member's signed snapshot and the entries after it give one pinned root. The simulator loads its chunks for the catch-up, the rejoin and the recovery from a snapshot.
+It has no migration, so the power cuts of all 7 nodes omit it, which saves 14 s. No entry of an import follows the lagging member's snapshot, so the pin covers only their stored result.
+
+It stores no session certificate, which would expire within 30 days. The test signs new ones, for the stored generation and for the one before.
+To test its age, the test and the nodes were built with a `time.Now` that adds an offset. All 5 fixtures passed at 200 hours, which exceeds the maximum absence, and at 20 years. That of format 5 also passed at 1, 24 and 167 hours.
+It fails with a clock that is an hour or more before the time of its writing. The group then moves the end of a recovery back and answers `request_expired`, as it should, so wider bounds in the test did not help.
 
 ## Room in format 5
 

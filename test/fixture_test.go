@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +44,8 @@ const (
 
 	laggingNode      = fixturetest.LaggingNode
 	missedEpochCount = fixturetest.MissedEpochCount
+	replacedNode     = 2
+	fixtureNamespace = "fees"
 )
 
 type fixtureKey = fixturetest.Key
@@ -66,6 +69,13 @@ func TestWriteFixture(t *testing.T) {
 	labelled, err := c.sdk.CreateKey(c.ctx, keyid.Ed25519, client.CreateOptions{Label: "user-1"})
 	require.NoError(t, err)
 	keys = append(keys, fixtureKey{Key: *labelled, Label: "user-1"}, c.createRecoveringKey())
+	keys = append(keys, c.importFixtureKeys()...)
+	keys = append(keys, c.createNamedFixtureKey(fixtureNamespace), c.createKeyWithRevokedSessions())
+	orders := fixturetest.Orders{Credentials: []fixturetest.Credential{c.addFixtureCredential("payer"), c.addFixtureCredential("former")}}
+	c.applyFault(history.ActionKill, replacedNode)
+	c.requireCommand(nil, "node", "replace", strconv.Itoa(replacedNode))
+	c.applyFault(history.ActionStart, replacedNode)
+	c.waitForRecovery()
 	c.waitForStatus(allNodes, func(status *client.NodeStatus) error {
 		if status.RosterVersion < seat.Count {
 			return fmt.Errorf("the roster version is %d, expected at least %d", status.RosterVersion, seat.Count)
@@ -76,7 +86,11 @@ func TestWriteFixture(t *testing.T) {
 	c.waitForRecovery()
 	require.NoError(t, c.StopNode(c.ctx, laggingNode))
 
-	// The lagging member misses a creation, a state change and the refreshes.
+	// The lagging member misses orders, creations, state changes and the refreshes.
+	c.requireCommand(nil, "credential", "revoke", orders.Credentials[1].ID)
+	orders.Credentials[1].IsRevoked = true
+	c.requireCommand(nil, "node", "readmit", "0")
+	keys = append(keys, c.createNamedFixtureKey("treasury"), c.createKeyWithRevokedSessions())
 	disabled := c.createFixtureKey(keyid.Ed25519, nil)
 	_, err = c.sdk.DisableKey(c.ctx, disabled.ID)
 	require.NoError(t, err)
@@ -87,6 +101,8 @@ func TestWriteFixture(t *testing.T) {
 	require.NoError(t, c.StopNodes(c.ctx))
 
 	writeJSONFile(t, filepath.Join(c.GetDirectory(), fixturetest.KeysName), keys)
+	orders.Members = c.loadTopology().Groups[0].Members
+	writeJSONFile(t, filepath.Join(c.GetDirectory(), fixturetest.OrdersName), orders)
 	for _, node := range allNodes {
 		// The log names paths of this machine.
 		require.Empty(t, crashPattern.FindString(c.readLog(node)))
@@ -154,7 +170,8 @@ func TestFixturesOpenWithCurrentBinary(t *testing.T) {
 }
 
 func checkFixture(t *testing.T, path string) {
-	directory, keys := extractFixture(t, path)
+	directory, fixture := extractFixture(t, path)
+	keys := fixture.Keys
 	c := createCluster(t, localcluster.Options{Directory: directory})
 
 	// Without peers, the lagging member reports its own disk.
@@ -184,11 +201,18 @@ func checkFixture(t *testing.T, path string) {
 
 	for _, expected := range keys {
 		// A repeated creation returns the confirmed record of the same key.
-		record, err := c.sdk.CreateKey(c.ctx, expected.Scheme, client.CreateOptions{RequestID: expected.RequestID, Label: expected.Label, Owner: expected.Owner})
+		sdk := c.sdk
+		if expected.Namespace != "" {
+			sdk = sdk.WithNamespace(expected.Namespace)
+		}
+		record, err := sdk.CreateKey(c.ctx, expected.Scheme, client.CreateOptions{RequestID: expected.RequestID, Label: expected.Label, Owner: expected.Owner})
 		require.NoError(t, err)
 		require.Equal(t, expected.ID, record.ID)
 		require.Equal(t, expected.PublicKey, record.PublicKey)
 		require.Equal(t, expected.State, record.State)
+		require.Equal(t, expected.Owner, record.Owner)
+		require.Equal(t, expected.Namespace, record.Namespace)
+		require.Equal(t, expected.IsImported, record.IsImported)
 		require.Equal(t, expected.Xpub, formatRootXpub(t, record))
 		if recovery := expected.Recovery; recovery != nil {
 			require.Equal(t, recovery.Owner, record.Recovery.Owner)
@@ -205,6 +229,10 @@ func checkFixture(t *testing.T, path string) {
 		case len(expected.Owner) > 0:
 			c.waitForSignError(expected.Key, client.CodePermissionDenied)
 		}
+	}
+	c.checkFixtureSessions(keys)
+	if fixture.Orders != nil {
+		c.checkFixtureOrders(fixture.Orders, keys)
 	}
 
 	// The two sets of signers cover the shares of all 7 members.
@@ -230,9 +258,9 @@ func checkFixture(t *testing.T, path string) {
 
 // extractFixture returns the cluster's directory, with free addresses and with
 // certificates of a new authority, so that none has expired.
-func extractFixture(t *testing.T, path string) (directory string, keys []fixtureKey) {
-	fixture := fixturetest.Extract(t, path)
-	directory, keys = fixture.Directory, fixture.Keys
+func extractFixture(t *testing.T, path string) (directory string, fixture *fixturetest.Fixture) {
+	fixture = fixturetest.Extract(t, path)
+	directory = fixture.Directory
 
 	manifest, err := provision.LoadManifest(provision.GetManifestPath(directory))
 	require.NoError(t, err)
@@ -256,7 +284,7 @@ func extractFixture(t *testing.T, path string) (directory string, keys []fixture
 		moved := strings.ReplaceAll(string(config), manifest.Nodes[node].Host+":", placement.Host+":")
 		require.NoError(t, os.WriteFile(configPath, []byte(moved), 0o600))
 	}
-	return directory, keys
+	return directory, fixture
 }
 
 // signWithFixtureKeys pauses all other members while the 4 signers sign with
@@ -265,12 +293,7 @@ func (c *cluster) signWithFixtureKeys(keys []fixtureKey, signers ...int) {
 	c.t.Helper()
 	c.applyFault(history.ActionPause, listOtherNodes(signers...)...)
 	for _, key := range keys {
-		var options client.SignOptions
-		if len(key.OwnerKey) > 0 {
-			owner, err := x509.ParsePKCS8PrivateKey(key.OwnerKey)
-			require.NoError(c.t, err)
-			options.Owner = owner.(crypto.Signer)
-		}
+		options := client.SignOptions{Owner: c.parseOwnerKey(key)}
 		c.waitUntil(func() error {
 			signature, err := c.signWithOptions(c.sdk, key.Key, options)
 			if err == nil {
@@ -282,10 +305,25 @@ func (c *cluster) signWithFixtureKeys(keys []fixtureKey, signers ...int) {
 	c.applyFault(history.ActionResume, listOtherNodes(signers...)...)
 }
 
+// parseOwnerKey returns nil for a key without an owner.
+func (c *cluster) parseOwnerKey(key fixtureKey) crypto.Signer {
+	if len(key.OwnerKey) == 0 {
+		return nil
+	}
+	owner, err := x509.ParsePKCS8PrivateKey(key.OwnerKey)
+	require.NoError(c.t, err)
+	return owner.(crypto.Signer)
+}
+
 func (c *cluster) waitForSignError(key client.Key, expected client.Code) {
 	c.t.Helper()
+	c.waitForSignErrorWithOwner(c.sdk, key, nil, expected)
+}
+
+func (c *cluster) waitForSignErrorWithOwner(sdk *client.Client, key client.Key, owner crypto.Signer, expected client.Code) {
+	c.t.Helper()
 	c.waitUntil(func() error {
-		_, err := c.signAndVerify(c.sdk, key)
+		_, err := c.signWithOptions(sdk, key, client.SignOptions{Owner: owner})
 		require.Error(c.t, err, "key %s signed, expected %s", key.ID, expected)
 		if client.GetErrorCode(err) == expected {
 			return nil

@@ -12,9 +12,11 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/fixturetest"
 )
@@ -27,7 +29,7 @@ var pinnedStates = map[int]string{
 	4: "2a92e8b06441768819d838e2b9169762801b54bdf858ab5495bc264cc94182ca",
 }
 
-// pinnedConversions holds the root of each converted state. It may change only until format 5 is released.
+// pinnedConversions holds the root of each converted state.
 var pinnedConversions = map[int]string{
 	1: "44efaaa7170bbb0d692b272b9eee424116221b9f53349b5c2c0ffb8b227657a7",
 	2: "739511a99373bf1612cd7c3887cc96ae1d6ba2d12f61e9d54995d8a363398b44",
@@ -35,7 +37,10 @@ var pinnedConversions = map[int]string{
 	4: "6e6cee249da73abb9d47ab604701c5356ec44bda573cf864104da1dce4a004f6",
 }
 
-// storedLog holds the rows of a log store of the formats 1 to 4.
+// pinnedFormat5State is the root of the state after the last entry of the fixture of format 5.
+const pinnedFormat5State = "40cf37648adc862d888b1b1609c0cb679158ca71e197d2f44748a1b14df2390c"
+
+// storedLog holds the rows of a log store.
 type storedLog map[string][]byte
 
 func (l storedLog) getRow(table byte, number uint64) []byte {
@@ -61,12 +66,14 @@ func (l storedLog) applyEntry(t *testing.T, applier *migration.Applier) bool {
 
 // storedGroup holds the logs of a fixture.
 type storedGroup struct {
+	fixture     *fixturetest.Fixture
 	logs        [seat.Count]storedLog
 	operatorKey roster.Key
 }
 
 func loadGroup(t *testing.T, format int) *storedGroup {
-	fixture, g := fixturetest.Extract(t, fmt.Sprintf("../../../test/testdata/format-%d.tar.zst", format)), &storedGroup{}
+	fixture := fixturetest.Extract(t, fmt.Sprintf("../../../test/testdata/format-%d.tar.zst", format))
+	g := &storedGroup{fixture: fixture}
 	key, err := inputfile.LoadEd25519Key(filepath.Join(fixture.Directory, "operator.key"))
 	require.NoError(t, err)
 	g.operatorKey = roster.GetPublicKey(key)
@@ -113,6 +120,22 @@ func TestEarlierRulesGiveThePinnedStateOfEachFixture(t *testing.T) {
 		for node := range seat.Count {
 			require.Equal(t, expected, fmt.Sprintf("%x", g.replayLog(t, node).CaptureSnapshot().Root.GetRef().Hash), "format %d, node %d", format, node)
 		}
+	}
+}
+
+// The lagging member's signed snapshot precedes the entries that it missed, so this pins their rules too.
+func TestCurrentRulesGiveThePinnedStateOfFormat5(t *testing.T) {
+	g := loadGroup(t, 5)
+	for node := range seat.Count {
+		chunks := nodestore.OpenChunks(g.fixture.GetDataDirectory(node))
+		pointer, err := snapshot.ReadPointer(chunks, snapshot.PointerName)
+		require.NoError(t, err)
+		applier, _, err := migration.LoadSnapshot(pointer.Summary.GetRoot(), chunks.ReadChunk, g.operatorKey)
+		require.NoError(t, err)
+		require.Equal(t, pointer.Summary.GetRoot(), applier.CaptureSnapshot().Root.GetRef(), "node %d", node)
+		for g.logs[node].applyEntry(t, applier) || g.logs[0].applyEntry(t, applier) {
+		}
+		require.Equal(t, pinnedFormat5State, fmt.Sprintf("%x", applier.CaptureSnapshot().Root.GetRef().Hash), "node %d", node)
 	}
 }
 

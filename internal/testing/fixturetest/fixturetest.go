@@ -4,6 +4,7 @@ package fixturetest
 import (
 	"archive/tar"
 	"bytes"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,12 +18,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 )
 
 const (
 	// KeysName is the file with the list of Key.
 	KeysName = "expected-keys.json"
+	// OrdersName is the file with Orders, from format 5 on.
+	OrdersName = "expected-orders.json"
 	// LaggingNode was stopped before a creation, a change of state and MissedEpochCount refreshes.
 	LaggingNode      = 6
 	MissedEpochCount = 3
@@ -31,12 +36,28 @@ const (
 // Key is a key as the binary that wrote the fixture reported it.
 type Key struct {
 	client.Key
-	// The key was created with either RequestID or Label.
+	// The key was created with RequestID, Label or both.
 	RequestID, Label string
 	// Xpub is empty for Ed25519.
 	Xpub string
 	// OwnerKey is the owner's private key in PKCS #8, or empty.
 	OwnerKey []byte
+	// SessionGeneration is empty unless the key's sessions were revoked.
+	SessionGeneration []byte
+}
+
+// Orders describes the effect of the operator's orders.
+type Orders struct {
+	// Members holds the orders for each seat.
+	Members     [seat.Count]topology.Member
+	Credentials []Credential
+}
+
+// Credential may sign with the keys of one namespace, unless it is revoked.
+type Credential struct {
+	ID, Namespace string
+	PrivateKey    ed25519.PrivateKey
+	IsRevoked     bool
 }
 
 // Fixture is an extracted archive.
@@ -45,6 +66,8 @@ type Fixture struct {
 	Directory string
 	WrittenAt time.Time
 	Keys      []Key
+	// Orders is nil before format 5.
+	Orders *Orders
 }
 
 // Extract unpacks the archive at path into a temporary directory.
@@ -69,7 +92,10 @@ func Extract(t testing.TB, path string) *Fixture {
 		content, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		require.NoError(t, root.WriteFile(header.Name, content, 0o600))
-		if header.Name == KeysName {
+		switch header.Name {
+		case OrdersName:
+			require.NoError(t, json.Unmarshal(content, &f.Orders))
+		case KeysName:
 			f.WrittenAt = header.ModTime
 			require.NoError(t, json.Unmarshal(content, &f.Keys))
 		}
@@ -77,9 +103,14 @@ func Extract(t testing.TB, path string) *Fixture {
 	return f
 }
 
+// GetDataDirectory returns the path of a node's data directory.
+func (f *Fixture) GetDataDirectory(node int) string {
+	return filepath.Join(f.Directory, "nodes", fmt.Sprint(node), "data")
+}
+
 // ReadLogRows returns every row of a node's log store.
 func (f *Fixture) ReadLogRows(t testing.TB, node int) (rows []kv.Write) {
-	store, err := kv.OpenBolt(filepath.Join(f.Directory, "nodes", fmt.Sprint(node), "data", "log.db"))
+	store, err := kv.OpenBolt(filepath.Join(f.GetDataDirectory(node), "log.db"))
 	require.NoError(t, err)
 	defer store.Close()
 	require.NoError(t, store.Scan(nil, nil, func(key, value []byte) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/fixturetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
@@ -34,7 +35,8 @@ func LoadGroup(t *testing.T, fixture *fixturetest.Fixture, seed uint64) *Group {
 		identity := codec.ComputeDigest("shard-store", g.Topology.ClusterID, 0, index)
 		node.Disk, node.shardIdentity = memfs.New(g.Random.Uint64()), identity[:]
 		node.copyFiles(filepath.Join(fixture.Directory, "keystores", fmt.Sprint(index), "*"), KeystoreDirectory)
-		node.copyFiles(filepath.Join(fixture.Directory, "nodes", fmt.Sprint(index), "data", "shards", "shard*"), ShardDirectory)
+		node.copyFiles(filepath.Join(fixture.GetDataDirectory(index), "shards", "shard*"), ShardDirectory)
+		node.copyFiles(filepath.Join(fixture.GetDataDirectory(index), "shards", chunkstore.DirectoryName, "*"), ChunkDirectory)
 		store, err := memkv.Open(node.Disk, LogStorePath)
 		g.requireNoError(err)
 		g.requireNoError(store.Commit(fixture.ReadLogRows(t, index)))
@@ -48,6 +50,9 @@ func (n *Node) copyFiles(pattern, directory string) {
 	g := n.group
 	paths, err := filepath.Glob(pattern)
 	g.requireNoError(err)
+	if len(paths) == 0 {
+		return
+	}
 	g.requireNoError(n.Disk.MakeDirectory(directory))
 	for _, path := range paths {
 		content, err := os.ReadFile(path)

@@ -33,6 +33,7 @@ const (
 	// migrationTime includes the first tick and the first signed snapshot after the barrier.
 	migrationTime          = 4 * time.Second
 	minMigrationWriteCount = 20
+	lastEarlierFormat      = groupstate.FormatVersion - 1
 	markRejoinStart        = "log: rejoining the group as a new incarnation"
 )
 
@@ -42,9 +43,9 @@ type migratedCluster struct {
 	keys []fixturetest.Key
 }
 
-// runOnFixtures passes test a function that loads a fresh copy of each released format's fixture.
-func runOnFixtures(t *testing.T, test func(t *testing.T, loadCluster func(seed uint64) migratedCluster)) {
-	for format := 1; format <= 4; format++ {
+// runOnFixtures passes test a function that loads a fresh copy of the fixture of each format through lastFormat.
+func runOnFixtures(t *testing.T, lastFormat int, test func(t *testing.T, loadCluster func(seed uint64) migratedCluster)) {
+	for format := 1; format <= lastFormat; format++ {
 		t.Run(fmt.Sprint("format=", format), func(t *testing.T) {
 			fixture := fixturetest.Extract(t, fmt.Sprintf("../../../../test/testdata/format-%d.tar.zst", format))
 			test(t, func(seed uint64) migratedCluster {
@@ -86,6 +87,7 @@ func (c migratedCluster) requireRecords(node *simulator.Node) {
 		require.Equal(c.t, map[client.KeyState]keyring.KeyState{client.KeyEnabled: keyring.KeyEnabled, client.KeyDisabled: keyring.KeyDisabled}[expected.State], key.State)
 		require.Equal(c.t, string(expected.Owner), string(key.Owner))
 		require.Equal(c.t, expected.Recovery != nil, key.Recovery != nil)
+		require.Equal(c.t, expected.Namespace, key.Namespace)
 		share, err := node.Ring.DescribeShare(key.ID)
 		require.NoError(c.t, err)
 		require.GreaterOrEqual(c.t, share.Epoch, expected.Epoch)
@@ -101,7 +103,7 @@ func (c migratedCluster) requireWholeData() {
 		c.requireRecords(node)
 	}
 	for _, expected := range c.keys {
-		creation := auth.Request{Operation: auth.CreateKey, Scheme: expected.Scheme, Count: 1, RequestID: expected.RequestID, Label: expected.Label, Owner: expected.Owner}
+		creation := auth.Request{Operation: auth.CreateKey, Scheme: expected.Scheme, Count: 1, RequestID: expected.RequestID, Label: expected.Label, Owner: expected.Owner, Namespace: expected.Namespace}
 		require.Equal(c.t, expected.ID, c.Nodes[fixturetest.LaggingNode].RequireCall(c.AuthorizeRequest(creation)).Keys[0].ID.String())
 	}
 	if c.Intercept == nil {
@@ -113,7 +115,7 @@ func (c migratedCluster) requireWholeData() {
 // Each node loses power during one of its own writes, and starts again. The 6 nodes
 // with equal logs divide the writes among them. The next test covers each write of the lagging one.
 func TestFixturesSurviveAPowerCutAtEachWriteOfTheMigration(t *testing.T) {
-	runOnFixtures(t, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+	runOnFixtures(t, lastEarlierFormat, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
 		for firstWrite, cutCount := 0, 1; cutCount > 0; firstWrite += fixturetest.LaggingNode {
 			c := loadCluster(uint64(firstWrite))
 			// The setups of ECDSA write nothing, and would double the test's time.
@@ -146,7 +148,7 @@ func TestFixturesSurviveAPowerCutAtEachWriteOfTheMigration(t *testing.T) {
 }
 
 func TestLaggingMemberCrossesTheBarrierFromOnePeer(t *testing.T) {
-	runOnFixtures(t, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+	runOnFixtures(t, groupstate.FormatVersion, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
 		c := loadCluster(1)
 		peers, lagging := c.Nodes[:fixturetest.LaggingNode], c.Nodes[fixturetest.LaggingNode]
 		// The restart checks of the others need all 7 members. The lagging one then returns to its stored files.
@@ -190,7 +192,7 @@ func TestLaggingMemberCrossesTheBarrierFromOnePeer(t *testing.T) {
 }
 
 func TestMembersSignBeforeTheBarrier(t *testing.T) {
-	runOnFixtures(t, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+	runOnFixtures(t, lastEarlierFormat, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
 		c := loadCluster(1)
 		c.dropMessages(isRaftMessage)
 		startNodes(c.Nodes[:]...)
@@ -212,7 +214,7 @@ func TestMembersSignBeforeTheBarrier(t *testing.T) {
 }
 
 func TestMemberWithoutItsDataRejoinsDuringTheMigration(t *testing.T) {
-	runOnFixtures(t, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+	runOnFixtures(t, groupstate.FormatVersion, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
 		c := loadCluster(1)
 		c.Nodes[2].WipeDataDirectory()
 		startNodes(c.Nodes[:]...)
@@ -220,9 +222,9 @@ func TestMemberWithoutItsDataRejoinsDuringTheMigration(t *testing.T) {
 	})
 }
 
-// The snapshot of format 4 is signed, and entries follow it. The earlier releases signed none.
+// The snapshots of formats 4 and 5 are signed, and entries follow them. The earlier releases signed none.
 func TestMembersAdoptASnapshotOfAnEarlierFormat(t *testing.T) {
-	runOnFixtures(t, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+	runOnFixtures(t, groupstate.FormatVersion, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
 		c := loadCluster(1)
 		lost := c.Nodes[:4]
 		for _, node := range lost {
@@ -230,7 +232,8 @@ func TestMembersAdoptASnapshotOfAnEarlierFormat(t *testing.T) {
 		}
 		startNodes(c.Nodes[:]...)
 		c.AdvanceTime(3 * time.Second)
-		plan, planErr := c.PlanRecovery(fleetstatus.RecoveryOptions{AllowsUnsigned: !strings.HasSuffix(t.Name(), "format=4")})
+		isSigned := strings.HasSuffix(t.Name(), "format=4") || strings.HasSuffix(t.Name(), "format=5")
+		plan, planErr := c.PlanRecovery(fleetstatus.RecoveryOptions{AllowsUnsigned: !isSigned})
 		require.NoError(t, planErr)
 		c.SignRecovery(plan)
 		c.PushTopology(seat.Full)
