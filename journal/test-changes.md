@@ -891,3 +891,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 5758653c | The allocations of `FindWithdrawnEntry` are averaged over 100 runs instead of 1. | The count includes those of the runtime's goroutines. Reading an entry allocates in each run, which still fails. |
 | 9defbc6a | The crash loop of `TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop` is a function, which the known issue's new test shares. | The same faults, timing and assertions. |
 | b1d8c858 | Tests follow the new internal names. These have "fence" for "freeze", and another word for "rival": `TestCorruptLeaderFreezesNoSeatWithTheRejoinOfAnEarlierAttempt`, `TestFreezingLeavesFourSeats`, `TestMemberThatCommittedADiscardedEntryFollowsTheCertifiedRival`, `TestOrderUnitesThreeMembersWithARivalOfAHandover`, `TestRejoinBehindAPartitionFreezesTheSeat`, `TestRejoinOfASuccessorFreezesNoFormerMachine`, `TestReplacedKeyCanOnlyFreezeItsSeat`, `TestReplacedMemberKeyCannotFreezeItsSeat`, `TestRotationByAThiefFreezesTheSeat`, `TestSomeOrderUnitesAHandoverAndItsRival`, `TestUncertifiedRejoinOfAnEarlierStartFreezesNoSeat`. | Only names change. |
+| b1d8c858, a36d7682 | Tests follow the renames to fenced, conflicting and share store, also in their own names. The tests of the fixtures gain format 5, and compare each key's owner, namespace and import mark. | As strict or stricter. Formats 1 to 4 keep every case. |
