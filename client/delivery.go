@@ -100,9 +100,11 @@ func (c *Client) deliverToGroup(ctx context.Context, delivery *Delivery, documen
 		case update := <-updates:
 			mayBeParsing = mayBeParsing || isLarge && answered != seat.Full && time.Since(startTime) >= c.options.Timeout/2
 			answered = answered.With(update.index)
-			// A receipt stays true if its member fails afterwards.
-			if update.receipt.Err == nil || !isComplete {
-				members[update.index] = update.receipt
+			// The receipts of a complete group stay true if a member fails or receives another order afterwards.
+			previous := members[update.index]
+			members[update.index] = update.receipt
+			if isComplete && (update.receipt.Err != nil || !delivery.IsComplete(group, members)) {
+				members[update.index] = previous
 			}
 		}
 		if !isComplete && delivery.IsComplete(group, members) {
