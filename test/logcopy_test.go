@@ -36,3 +36,14 @@ func TestGroupRecoversWithoutAnOrderFromTheLossOfEveryLogFile(t *testing.T) {
 	c.waitForRecovery()
 	c.forceSigners(append(keys, c.createKeys(1)...), 0, 1, 5, 6)
 }
+
+// The directory also holds the snapshots and the copy of the log.
+func TestMemberWithoutItsShardDirectoryIsRepaired(t *testing.T) {
+	const node = 3
+	c, keys := startClusterWithKeys(t)
+	c.applyFault(history.ActionKill, node)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.GetDataDirectory(node), "shards")))
+	c.applyFault(history.ActionStart, node)
+	c.waitForRecovery()
+	c.forceSigners(keys, node, 4, 5, 6)
+}

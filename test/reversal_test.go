@@ -12,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/processtest"
 )
 
 // restoreArchive moves the entries of the one archive in directory back in place of the present ones.
@@ -33,11 +34,7 @@ func TestWithdrawalReversesAReplacementThatSkippedTheShareCheck(t *testing.T) {
 	c.refreshKeys(keys[:1], 1)
 	c.waitForEpochs(keys, allNodes...)
 	c.applyFault(history.ActionKill, 3, 4, 5, 6)
-	for _, node := range []int{4, 5, 6} {
-		require.NoError(t, os.RemoveAll(filepath.Join(c.GetDataDirectory(node), "shards")))
-	}
-	c.applyFault(history.ActionStart, 4, 5, 6)
-	c.waitForState(client.NodeRepairing, 4, 5, 6)
+	c.removeShardFiles(4, 5, 6)
 	c.requireCommand(nil, "node", "declare-lost", "3")
 	c.requireCommand(nil, "node", "replace", "3", "--force")
 
@@ -71,7 +68,7 @@ func (c *cluster) copyMachine(node int) (requestPath string, restoreMachine func
 func (c *cluster) removeShardFiles(nodes ...int) {
 	c.applyFault(history.ActionKill, nodes...)
 	for _, node := range nodes {
-		require.NoError(c.t, os.RemoveAll(filepath.Join(c.GetDataDirectory(node), "shards")))
+		processtest.RemoveShardFiles(c.t, c.GetDataDirectory(node))
 	}
 	c.applyFault(history.ActionStart, nodes...)
 	c.waitForState(client.NodeRepairing, nodes...)
@@ -118,11 +115,7 @@ func TestReversalThatDisplacesTheFourthShareCanBeUndone(t *testing.T) {
 	require.Contains(t, stderr, "does not need a former machine's shares")
 
 	c.applyFault(history.ActionKill, 3)
-	for _, node := range []int{4, 5, 6} {
-		require.NoError(t, os.RemoveAll(filepath.Join(c.GetDataDirectory(node), "shards")))
-	}
-	c.applyFault(history.ActionStart, 4, 5, 6)
-	c.waitForState(client.NodeRepairing, 4, 5, 6)
+	c.removeShardFiles(4, 5, 6)
 	c.requireCommand(nil, "node", "replace", "3", "--withdraw")
 	c.requireCommand(nil, "node", "replace", "3", "--withdraw", "--request", filepath.Join(c.GetNodeDirectory(3), "request.json"))
 	c.requireCommand(nil, "node", "readmit", "3")

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -17,6 +16,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/node"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/rosterchain"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/processtest"
 )
 
 // After `fleet recover`, the checkpoint can be a roster that the adopted log has not had.
@@ -121,7 +121,7 @@ func TestIdleGroupWithThreeHoldersAnswersNoQuorum(t *testing.T) {
 	installation := f.killNode(3)
 	config, err := node.LoadConfig(installation.ConfigPath)
 	require.NoError(t, err)
-	require.NoError(t, os.RemoveAll(filepath.Join(config.DataDirectory, "shards")))
+	processtest.RemoveShardFiles(t, config.DataDirectory)
 	f.startNodes([]provision.Installation{installation})
 	f.waitForState(3, client.NodeRepairing)
 	for range 10 {
