@@ -52,6 +52,8 @@ A replacement now counts only once the log has it (`TestWithdrawnReplacementRead
 - Three clocks that were set back flagged the other seats, after heartbeats in transit had admitted their own. Evidence from the future now flags nobody without 4 clocks.
 - A member without a record first took only the last tick from the state, and the rest from its peers. A model found as a tester that after the loss of 6 logs, a seventh that had been down for 9 s was then `expired`. The state now has each seat's last report (`TestRecoveredStateDatesTheAbsenceOfAMember`).
 - In seed 930088, a member crashed between applying a page and its next heartbeat, and expired 3 s later. A catch-up that no peer has heard of is no evidence, so the checker now uses the last index that a peer has received.
+- The limit allowed for the present tick period. An order that raised `max_absence` from 15 s to 168 h made that period 30 s, and so readmitted a member that had expired 20 s before. A raised refresh interval did the same.
+  [A script](reproductions.md) found it. The allowance now depends only on the limit under which the seat was admitted (`TestLongerTickPeriodEndsNoExpiry`), and is at most a fortieth of it, or 250 ms.
 
 ## Cost
 

@@ -88,8 +88,13 @@ func (t *Tracker) computeAge(index seat.Index) time.Duration {
 }
 
 // isWithin allows for a tick period, which is the resolution of reports, receipts and the stored record.
+// That period depends only on limit, so that an order which lengthens the present one ends no expiry. A seat without evidence has no limit.
 func (t *Tracker) isWithin(age, limit time.Duration) bool {
-	return age <= min(limit, t.settings.GetMaxAbsence())+t.settings.GetTickPeriod()
+	if limit == 0 {
+		return age <= t.settings.GetTickPeriod()
+	}
+	limit = min(limit, t.settings.GetMaxAbsence())
+	return age <= limit+topology.GetMaxTickPeriod(limit)
 }
 
 // IsAdmitted reports whether the evidence of a seat is within the limit.

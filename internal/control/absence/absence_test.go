@@ -40,3 +40,22 @@ func TestRecordStaysSmallAndDatesTheTicksOfALongAbsence(t *testing.T) {
 		require.Equal(t, isAdmitted, tracker.IsAdmitted(1), lag)
 	}
 }
+
+func TestLongerTickPeriodEndsNoExpiry(t *testing.T) {
+	for name, previous := range map[string]topology.Settings{
+		"raised maximum absence":  {MaxAbsenceMS: 15_000, RefreshIntervalMS: topology.DefaultRefreshInterval.Milliseconds()},
+		"raised refresh interval": {MaxAbsenceMS: topology.DefaultMaxAbsence.Milliseconds(), RefreshIntervalMS: 10_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clock, next := &testClock{}, topology.NewSettings()
+			tracker := NewTracker(0, clock, previous, Record{}, 0, 0)
+			tracker.AddPresence(1)
+			for tracker.IsAdmitted(1) {
+				clock.uptime += time.Second
+			}
+			require.LessOrEqual(t, clock.uptime, previous.GetMaxAbsence()+next.GetTickPeriod()+time.Second)
+			tracker.Advance(next)
+			require.False(t, tracker.IsAdmitted(1))
+		})
+	}
+}

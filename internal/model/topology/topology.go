@@ -26,6 +26,7 @@ const (
 	MaxSpareShards         = 1024
 	MaxGroupCount          = 1024
 	maxPeriodMS            = 3653 * 24 * 3600 * 1000
+	minTickPeriod          = 250 * time.Millisecond
 )
 
 // Topology is immutable once it has been signed or parsed.
@@ -91,7 +92,12 @@ func (s Settings) GetMaxAbsence() time.Duration {
 // GetTickPeriod returns the period of the log entry that sets the group's time.
 // It is the resolution of absence, compaction and delayed deletion.
 func (s Settings) GetTickPeriod() time.Duration {
-	return max(250*time.Millisecond, min(s.GetMaxAbsence()/40, s.GetRefreshInterval()/8, 30*time.Second))
+	return max(minTickPeriod, min(GetMaxTickPeriod(s.GetMaxAbsence()), s.GetRefreshInterval()/8))
+}
+
+// GetMaxTickPeriod returns the longest tick period of any settings with maxAbsence.
+func GetMaxTickPeriod(maxAbsence time.Duration) time.Duration {
+	return max(minTickPeriod, min(maxAbsence/40, 30*time.Second))
 }
 
 // Group is one set of members that share keys.
