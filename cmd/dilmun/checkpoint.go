@@ -15,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/rosterchain"
 )
@@ -24,6 +25,18 @@ const (
 	// snapshotWaitMargin is added to two tick periods, for an election and the collection of signatures.
 	snapshotWaitMargin = 5 * time.Second
 )
+
+// waitForGroupKey repeats the survey once the root has the group key that the first order needs. After an upgrade from
+// release 51e2c67, only the first tick reserves that key. The order itself reports a root that does not become ready.
+func (s *operatorSession) waitForGroupKey(ctx context.Context) error {
+	if _, hasKey := s.Survey.FindGroupKey(s.Topology.Root.Group); hasKey || s.Topology.Root.GroupKey != (roster.Key{}) {
+		return nil
+	}
+	if _, err := ordering.WaitForRoot(ctx, s.sdk, s.Topology); err != nil {
+		return ctx.Err()
+	}
+	return s.followNodes(ctx)
+}
 
 // waitForSignedSnapshots returns once the members hold snapshots that checkpoints at rosters can verify. Otherwise a log that
 // stopped next would need --allow-unsigned. After the timeout, 4 members of each group suffice, so that no corrupt one blocks the order.
@@ -89,7 +102,7 @@ type fleetCheckpointCommand struct {
 }
 
 func (c *fleetCheckpointCommand) Run(ctx context.Context, session *operatorSession) error {
-	if err := session.validateGroups(c.Groups); err != nil {
+	if err := cmp.Or(session.validateGroups(c.Groups), session.waitForGroupKey(ctx)); err != nil {
 		return err
 	}
 	rosters, isLost := make([]roster.Roster, len(session.Topology.Groups)), make([]bool, len(session.Topology.Groups))

@@ -29,6 +29,22 @@ func TestLogThatStopsAfterACheckpointHasAVerifiableSnapshot(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// The survey is that of a command which starts between an upgrade from release 51e2c67 and the first tick.
+func TestCheckpointWaitsForTheGroupKeyOfTheRoot(t *testing.T) {
+	s, _ := startLocalCluster(t, "--refresh-interval 64s")
+	s.runCommand("key refresh %s", s.createKey("ed25519").KeyID)
+	session, err := (&application{Profile: s.getPath("cluster/profile.json")}).openSession(t.Context())
+	require.NoError(t, err)
+	defer session.Close()
+	defer session.sdk.Close()
+	require.Zero(t, session.Topology.Root.GroupKey)
+	for node := range session.Survey.Receipts {
+		session.Survey.Receipts[node].GroupKey = [32]byte{}
+	}
+	require.NoError(t, (&fleetCheckpointCommand{}).Run(t.Context(), session))
+	require.NotZero(t, session.Topology.Root.GroupKey)
+}
+
 func TestFourSignedSnapshotsPermitACheckpoint(t *testing.T) {
 	receipts := make([]client.TopologyReceipt, seat.Count)
 	findLagging := func(version uint64) ([]int, error) {
