@@ -125,6 +125,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [A thief in the random seeds](thief.md)
 - [Fault coverage](fault-coverage.md)
 - [Independent check of the promises](independent-check.md)
+- [The reproduction scripts on the redesigned code](reproductions.md)
 - [Faults on separate machines](machine-faults.md)
 - [Load generator and history checker](load-generator.md)
 - [Changes to fault tests](test-changes.md)
