@@ -888,7 +888,16 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 3ce2ce10, d42861ea | CI overlaps its steps. The end-to-end steps have 7 cores instead of 10, and a cluster with the race detector 3 instead of 4. | The same packages and deadlines. With fewer cores more race tests can be inconclusive, still up to a fifth of a package. |
 | 1a380a44 | Three tests of `bench` report refused signatures by their codes before they compare the count. | With the race detector such a refusal is now inconclusive, as elsewhere. The plain run is as strict. The cores of d42861ea are 4 again. |
 | 1a380a44, a19b961d, ad3d212d | A second model checked these three, which had no review. | As strict in the plain run. `bench` fails on an invalid signature before the test reads its refusals, so none becomes inconclusive. A cluster has more cores, and CI waits for the status of the step that it moved to the background. |
-| 5758653c | The allocations of `FindWithdrawnEntry` are averaged over 100 runs instead of 1. | The count includes those of the runtime's goroutines. Reading an entry allocates in each run, which still fails. |
-| 9defbc6a | The crash loop of `TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop` is a function, which the known issue's new test shares. | The same faults, timing and assertions. |
+| 5758653c | The allocations of `FindWithdrawnEntry` are averaged over 100 runs instead of 1. | The count includes those of the runtime's goroutines. Reading an entry allocates in each run, which still fails. A second model checked it. |
+| 9defbc6a | The crash loop of `TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop` is a function, which the known issue's new test shares. | The same faults, timing and assertions. A second model checked it. |
 | b1d8c858 | Tests follow the new internal names. These have "fence" for "freeze", and another word for "rival": `TestCorruptLeaderFreezesNoSeatWithTheRejoinOfAnEarlierAttempt`, `TestFreezingLeavesFourSeats`, `TestMemberThatCommittedADiscardedEntryFollowsTheCertifiedRival`, `TestOrderUnitesThreeMembersWithARivalOfAHandover`, `TestRejoinBehindAPartitionFreezesTheSeat`, `TestRejoinOfASuccessorFreezesNoFormerMachine`, `TestReplacedKeyCanOnlyFreezeItsSeat`, `TestReplacedMemberKeyCannotFreezeItsSeat`, `TestRotationByAThiefFreezesTheSeat`, `TestSomeOrderUnitesAHandoverAndItsRival`, `TestUncertifiedRejoinOfAnEarlierStartFreezesNoSeat`. | Only names change. |
 | b1d8c858, a36d7682 | Tests follow the renames to fenced, conflicting and share store, also in their own names. The tests of the fixtures gain format 5, and compare each key's owner, namespace and import mark. | As strict or stricter. Formats 1 to 4 keep every case. |
+| ce8fb68b | `startWithLostShard` is split, so that a new test can create a key first. | No assertion changed. A second model checked it. |
+| 69c7e4d9 | `TestMemoryHoldsNoReplacedMemberKey` also requires that no expanded key is in memory before the rotation. | Stricter. The commit also changes the product. A second model checked it. |
+| 723a47e5, 9fc0ab2a | A running node is paused while a test copies or searches its files, because a snapshot file could vanish meanwhile. | No assertion changed, and a pause only fixes an earlier state of the disk. A second model checked it. |
+| a839c595 | `removeAllFiles` repeats a removal during which the running node has created a file. | The same fault and assertions. A second model checked it. |
+| a3e1db90, aeed32f2 | `racereport` also recognizes a refusal from a Connect or JSON client, a released binary, the passkey page or a benchmark's creations, or in place of nil or a message. An uneven bulk creation reports lateness first. | The plain run is as strict. Weaker with the race detector: these forms are inconclusive, `resource_exhausted` includes `rate_limited`, and an unexplained `no_capacity` skips the model's check of that history. A success in place of a denial still fails. A second model checked it. |
+| 21e77f92 | Four tests keep `shards/chunks` when they remove a node's shard files. A new one removes the whole directory beside a quorum. | A smaller fault than before, and again that of release 9fe3d9d. A log is unusable without its chunks, so 3 such nodes beside a dead one were 4 lost logs instead of 3 lost shares. Under 9fe3d9d a node without that directory kept voting; now it can need a quorum or `fleet recover`. A second model checked it. |
+| 68b50a53 | A test's backend follows the renamed field `HasAllKeys`. | No assertion changed. A second model checked it. |
+| d9b65ea5 | The independent check has five more scenarios, so a seed gives another schedule. It allows `key_disabled` during a signing hold, a refusal or an overdue epoch of a lost shard, and a deletion that a lost branch undoes. | Each exception covers only an interval that a new scenario records, and is documented behaviour. A signature during a hold is a new violation. A second model checked it. |
+| 8bb99892 | CI runs the release build's real-time signing packages on reserved cores, instead of at the lowest priority beside the race detector. | The same packages and assertions. A second model checked it. |
