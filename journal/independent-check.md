@@ -437,9 +437,11 @@ The release build ran with its directories on tmpfs. Each run had its cores to i
 | --- | --- | --- | --- | --- | --- | --- |
 | ad3d212d | 7101 | 12 | the earlier 31, the growth and the overload | 65,399 | 1 omitted key in a list, 2 of P6 | 0 |
 | ad3d212d | 7102 | 4, at 50 sign calls per second | the 5 new ones | 8,570 | 0 | 1 |
+| d9b65ea5 | 7103 | 4, at 40 per second | those, and the 2 with `declare-intact`; 19 runs | 24,861 | 0 | 10 |
 
 On 12 cores the checker's longest stall was 57 ms, and none of 107,200 answers was late. So the 101 inconclusive answers of seed 5 came from its 8 saturated cores.
 The one of seed 7102 was `overloaded` after 1.65 s, during which the checker, and so its SDK, was stalled for 1.4 s.
+Those of seed 7103 were answers after more than 2 s. The 4 that the report printed were `no_quorum` in an outage, after 2.07 to 2.28 s, beside stalls of 1.4 to 1.9 s. Both runs saturated their 4 cores.
 
 | finding | cause | resolution |
 | --- | --- | --- |
