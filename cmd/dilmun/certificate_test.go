@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ func TestExpiredCertificateFailsReadinessAndNamesTheRenewal(t *testing.T) {
 	waitForReadiness(http.StatusOK)
 	f.runCommand("fleet renew --validity 10s")
 	f.installHost(0)
+	// A node on a busy machine can be unready before the expiry.
+	require.Eventually(t, func() bool { return strings.Contains(f.getStatus().Nodes[0].Error, "certificate has expired") }, waitTimeout, pollInterval)
 	waitForReadiness(http.StatusServiceUnavailable)
 	node := f.getStatus().Nodes[0]
 	require.Contains(t, node.Error, "certificate has expired")
