@@ -267,7 +267,12 @@ func (r *run) damageShard(target seat.Index) {
 	}
 }
 
+// advanceCheckpoint names no roster that fewer than 4 members have applied, because `fleet checkpoint` waits for their signed snapshots.
 func (r *run) advanceCheckpoint(target seat.Index) {
-	r.UpdateTopology(func(next *topology.Topology) { next.Groups[0].Checkpoint = r.checker.state.Roster })
+	r.UpdateTopology(func(next *topology.Topology) {
+		if c := r.checker; c.history[c.getSavedIndex()].rosterVersion == c.state.Roster.Version {
+			next.Groups[0].Checkpoint = c.state.Roster
+		}
+	})
 	r.PushTopology(seat.NewSet(target))
 }
