@@ -71,6 +71,8 @@ type activity struct {
 
 type linkAudit struct {
 	deliveredAt time.Duration
+	// datedAt is the last deliveredAt of a heartbeat with an echo. One without may be of any age, so it ends no silence.
+	datedAt time.Duration
 	// receiver is the process that admitted the sender at deliveredAt.
 	receiver *process
 	// hasLongSilence is true from a silence of about the limit until the receiver admits the sender.
@@ -164,14 +166,14 @@ func (c *checker) observeDelivery(packet *Packet) {
 	link, g := &audit.links[from][packet.To.Seat], c.group
 	// A restored receiver has forgotten the heartbeats since its backup, as if it had been down.
 	hasForgotten := c.mayLackData(packet.To.Seat) && link.receiver != packet.To.process
-	link.hasLongSilence = link.hasLongSilence || g.now-link.deliveredAt > g.Topology.Settings.GetMaxAbsence()-2*absenceTolerance || hasForgotten
+	link.hasLongSilence = link.hasLongSilence || g.now-link.datedAt > g.Topology.Settings.GetMaxAbsence()-2*absenceTolerance || hasForgotten
 	// The key ring is as old as the last flush, and the limit may have passed since.
 	isAuthorized := packet.To.Ring.IsPeerAuthorized(from, packet.ProvenKeys)
 	if !isAway(from, sent.Heartbeat) && isAuthorized &&
 		(!link.hasLongSilence || !slices.Contains([]member.State{member.StateExpired, member.StateUnreachable}, packet.To.GetStatus().Seats[from].State)) {
 		link.deliveredAt, link.receiver, link.hasLongSilence = g.now, packet.To.process, false
 		if sent.Presence.EchoBootID != 0 {
-			audit.announcedIndexes[from] = sent.Certified.Index
+			link.datedAt, audit.announcedIndexes[from] = g.now, sent.Certified.Index
 		}
 	}
 	if audit.overdue[from] == nil && link.deliveredAt == g.now {
