@@ -44,6 +44,7 @@ type absenceAudit struct {
 	heardAt     [seat.Count]time.Duration
 	heardSerial [seat.Count]uint64
 	// announcedIndexes holds the certified index in the seat's last heartbeat that a member could date and has admitted.
+	// It rises only to the index of that member, whose evidence is no younger than the first tick that it lacks.
 	announcedIndexes [seat.Count]uint64
 	// overdue is set when a seat returns too late.
 	overdue [seat.Count]*overdueReturn
@@ -173,7 +174,8 @@ func (c *checker) observeDelivery(packet *Packet) {
 		(!link.hasLongSilence || !slices.Contains([]member.State{member.StateExpired, member.StateUnreachable}, packet.To.GetStatus().Seats[from].State)) {
 		link.deliveredAt, link.receiver, link.hasLongSilence = g.now, packet.To.process, false
 		if sent.Presence.EchoBootID != 0 {
-			link.datedAt, audit.announcedIndexes[from] = g.now, sent.Certified.Index
+			witnessedIndex := max(audit.announcedIndexes[from], packet.To.Member.GetCertifiedAnchor().Index)
+			link.datedAt, audit.announcedIndexes[from] = g.now, min(sent.Certified.Index, witnessedIndex)
 		}
 	}
 	if audit.overdue[from] == nil && link.deliveredAt == g.now {
