@@ -194,7 +194,8 @@ func (r *run) issueOrder(name string, index seat.Index, sign func(seat.Index)) {
 
 func (r *run) isHealed(index seat.Index, status *member.Status) bool {
 	state := r.checker.state
-	return status.Seats[index].State == member.StateCurrent && status.WaitingFor == "" && len(r.Nodes[index].audit.damagedShards) == 0 &&
+	// A current member has pending updates while it holds a shard that it may yet find to need repair.
+	return status.Seats[index].State == member.StateCurrent && status.Seats[index].PendingUpdates == 0 && status.WaitingFor == "" && len(r.Nodes[index].audit.damagedShards) == 0 &&
 		state.Roster.Keys[index] != r.seats[index].rotatingKey &&
 		status.CertifiedIndex >= max(state.Index, r.seats[index].degradedAtIndex+healingEntryCount) && r.HasTopology(status)
 }
