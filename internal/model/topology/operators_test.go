@@ -36,7 +36,7 @@ func signAsRoot(digest [32]byte) rosterproof.ShareSignature {
 	return signature
 }
 
-func certifyTopology(t *testing.T, candidate *Signed) *Signed {
+func certifyTopology(t testing.TB, candidate *Signed) *Signed {
 	signature := signAsRoot(candidate.ComputeCertifiedDigest())
 	signed, err := candidate.AddCertificate(&rosterproof.Certificate{signature, signature, signature, signature})
 	require.NoError(t, err)
@@ -52,7 +52,7 @@ func draftCandidate(base *Signed) *Topology {
 	return draft
 }
 
-func proposeChange(t *testing.T, base *Signed, change func(*Topology)) *Review {
+func proposeChange(t testing.TB, base *Signed, change func(*Topology)) *Review {
 	draft := draftCandidate(base)
 	change(draft)
 	proposal := NewProposal(base.rootKey, base, draft)
@@ -61,7 +61,7 @@ func proposeChange(t *testing.T, base *Signed, change func(*Topology)) *Review {
 	return review
 }
 
-func collectApprovals(t *testing.T, review *Review, names ...string) (approvals []Approval) {
+func collectApprovals(t testing.TB, review *Review, names ...string) (approvals []Approval) {
 	for _, name := range names {
 		approval, err := review.Approve(getKey(name))
 		require.NoError(t, err)
@@ -70,7 +70,7 @@ func collectApprovals(t *testing.T, review *Review, names ...string) (approvals 
 	return approvals
 }
 
-func applyChange(t *testing.T, base *Signed, change func(*Topology), names ...string) *Signed {
+func applyChange(t testing.TB, base *Signed, change func(*Topology), names ...string) *Signed {
 	review := proposeChange(t, base, change)
 	signed, err := review.Complete(collectApprovals(t, review, names...))
 	require.NoError(t, err)
@@ -85,7 +85,7 @@ func addCredential(next *Topology) {
 	next.Credentials = append(next.Credentials, Credential{ID: "added", Roles: AllRoles, AddedVersion: next.Version})
 }
 
-func buildMigrated(t *testing.T) *Signed {
+func buildMigrated(t testing.TB) *Signed {
 	return applyChange(t, buildSigned(t), setOperators("a", "b", "c"), "single", "a", "b")
 }
 
