@@ -52,3 +52,13 @@ The table has 10 seeds of a kill of 3 random members for 1.5 s with 20 clients, 
 
 A congested flow needs capacity more than a short tail, and its count of unanswered attempts still steers it away from a slow member.
 A congested flow beside a member that is permanently slow was not measured, and neither were real processes.
+
+## One busy client
+
+The [state machine](signing-policy.md) replaced that rule by a faster decay of a large excess. Simulator seed 7300051 on ad3d212d shows what remains.
+One client offered 80% of the capacity, and 6 members were cut off for 1.6 s. Its backlog and its fallbacks then kept the signers slow for 0.7 s, which left an excess of 85 to 90 ms on 3 members.
+The flow had 44 credits, so the load of a signer cost at most 10 ms, and the excess needs over a second to fall that far.
+The client signed 2,600 per second on 4 members, then 3,250 on 5, and refused 25 requests up to 0.15 s after the limit of 2 s.
+
+The bug is open. Restoring the earlier rule changes the selection of every saturated client, and was not measured on real processes.
+The test pins the selection instead of the seed, which takes 10 s and draws other events after any change.
