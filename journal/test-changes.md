@@ -901,3 +901,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 68b50a53 | A test's backend follows the renamed field `HasAllKeys`. | No assertion changed. A second model checked it. |
 | d9b65ea5 | The independent check has five more scenarios, so a seed gives another schedule. It allows `key_disabled` during a signing hold, a refusal or an overdue epoch of a lost shard, and a deletion that a lost branch undoes. | Each exception covers only an interval that a new scenario records, and is documented behaviour. A signature during a hold is a new violation. A second model checked it. |
 | 8bb99892 | CI runs the release build's real-time signing packages on reserved cores, instead of at the lowest priority beside the race detector. | The same packages and assertions. A second model checked it. |
+| 81e7716a | The simulator's checkpoint fault names no roster that fewer than 4 members have applied (seed 7300127). | **Weaker**, because the fault was wrong: `fleet checkpoint` waits for signed snapshots of the roster. [simulator.md](simulator.md#fresh-seeds) has the halt that it caused. A second model checked it. |
+| 865c5bb7, 1d2b3571 | The check of false expiries counts no heartbeat without an echo as contact (seed 7311038), and a catch-up only as far as its witness holds the log (seed 7301406). | **Weaker** by these two cases, in which the check contradicted the [rule of admission](admission-by-evidence.md). The check that an overdue seat is refused is unchanged, and `add-up-absences` is still caught. A second model checked them. |
+| 4c25e6df | The simulated operator counts no member as healed while it holds back a record (seed 7301833). | **Weaker** for the time of that hold. The model was wrong: such a record can be sealed to the lost update key. A second model checked it. |
+| cb437968 | Five helpers of the topology's tests take a `testing.TB`, for the new fuzz targets. | No assertion changed. |
