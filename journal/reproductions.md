@@ -56,3 +56,15 @@ They keep the faults and the checks.
 | 6 variants of the scripts on storage and absence | Pass. One needed a copy that accepts the exit code of `key refresh`, which now reports the members that it has not healed. |
 
 The controls were not run.
+
+## Bug 3.12
+
+It has no script, and **was not run on the 32 cores of its report.** `bench` sent 80% ECDSA to 40 keys of 28 nodes, with a Zipf exponent of 1.2: 500/s, a burst of 20 s, and 500/s for 10 s. No signature was invalid.
+
+| cores, with the generator | burst | nodes down | refused |
+| --- | --- | --- | --- |
+| 9 | 1,400/s, the report's rate per core | 1; 5; 5 | 0 of 37,400 in each |
+| 11 | 4,900/s | 1; 5; 5 | 17%; 29%; 13% |
+| 9 | 4,900/s | 5 | 26%, the last in the second in which the burst ended |
+
+At 1.9 to 2.5 ms of the nodes' CPU time per signature, 4,900/s need 9 to 12 cores, and the nodes had 7 or 8. Each refusal was `overloaded`, and of ECDSA. Only the last run recorded when they ended.
