@@ -905,3 +905,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 865c5bb7, 1d2b3571 | The check of false expiries counts no heartbeat without an echo as contact (seed 7311038), and a catch-up only as far as its witness holds the log (seed 7301406). | **Weaker** by these two cases, in which the check contradicted the [rule of admission](admission-by-evidence.md). The check that an overdue seat is refused is unchanged, and `add-up-absences` is still caught. A second model checked them. |
 | 4c25e6df | The simulated operator counts no member as healed while it holds back a record (seed 7301833). | **Weaker** for the time of that hold. The model was wrong: such a record can be sealed to the lost update key. A second model checked it. |
 | cb437968 | Five helpers of the topology's tests take a `testing.TB`, for the new fuzz targets. | No assertion changed. |
+| 1c0d73c5 | The test of an expired certificate waits for the expiry before it reads the readiness. | A busy node can be unready earlier for another cause. The same assertions follow. A second model checked it. |
