@@ -20,6 +20,24 @@ Its cost is that a test that ends with a refusal does not reach its later assert
 and about 50 with random pauses of its nodes, in which only a refusal failed it. The wrong guess was a wait of 60 s: a test's time includes its wait for cores. The likely cause is a refusal in its load, which `racereport` did not recognize in a history.
 Most of the suite with random pauses of up to 2.4 s (147 tests passed, 29 failed) showed three more such forms. `racereport` now recognizes them, and prints a test's failures last.
 
+## Provoked failures
+
+A model ran 3 to 6 clusters at once on 4 cores, and others at idle priority beside a load average of 100 to 350. That covered `./test` at least once with the race detector and twice without, `./cmd/dilmun` twice, and the real-time packages once with the race detector.
+It found no data race and no wrong result. Most failures were refusals and late answers. Of the others, these are fixed:
+
+| failure | cause | change |
+| --- | --- | --- |
+| A copy of a node's disk met a missing file: in 1 of 350 copies after a creation, and in 4 of 57 runs of the memory tests. | A node that the tests took for idle still renames and removes files. `TestRestoredKeystoreBesideCurrentDirectory` makes such a copy, so this is a second possible cause of its failure. | The node is paused during a copy or a search. |
+| `TestRootAcceptsOneOfTwoEnrollments`: a healthy root "lacks 4 current members". | **The product's.** `Deliver` polled a complete group during its wait for the other members, and a concurrent order then undid the completion. The cause comes from reading; a test with scripted receipts fails without the fix. | A receipt that would undo the completion is dropped. |
+| `TestReversalThatDisplacesTheFourthShareCanBeUndone`: three nodes reached no repair. | The test removed their snapshots with their shard files, and a late rotation had made the peers' snapshots newer. Two more refreshes at that point gave the same failure, and none with the change. | The snapshots stay. |
+| A refusal failed the run with the race detector. | It came through a JSON client, in place of an expected message, or as `no_capacity` in the model of names. Reading found the same for Connect clients, released binaries and the passkey page. | `racereport` or the test names its code. |
+| A node was unready before its certificate had expired. | It was starved. | The test waits for the expiry. |
+
+The wrong guess was that a paused node can still sign for a moment: the injector already waits until every thread has stopped.
+
+These failed only under that contention, and are unchanged: `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` in both runs, and with the race detector `TestFallbackAsksAMemberThatAnswersFirst` once, which `racereport` counts as a failure.
+The plain step asserts every deadline, so a host that stalls for 2 s still fails it.
+
 ## The time of CI
 
 A test whose subtests start the clusters was not itself parallel, so nine of them, and one that waits a minute, ran one at a time before all others. That was 328 of the 627 s of `./test`.
