@@ -22,7 +22,7 @@ Most of the suite with random pauses of up to 2.4 s (147 tests passed, 29 failed
 
 ## Provoked failures
 
-A model ran 3 to 6 clusters at once on 4 cores, and others at idle priority beside a load average of 100 to 350. That covered `./test` at least once with the race detector and twice without, `./cmd/dilmun` twice, and the real-time packages once with the race detector.
+A model ran 3 to 6 clusters at once on 4 cores, and others at idle priority beside a load average of 100 to 350. That covered `./test` once with the race detector and twice without, except for a few tests that the runs' timeouts ended, `./cmd/dilmun` twice, and the real-time packages once with the race detector.
 It found no data race and no wrong result. Most failures were refusals and late answers. Of the others, these are fixed:
 
 | failure | cause | change |
