@@ -25,6 +25,8 @@ phase, so it tends to fall into a sweep. The cleanups then wait until a sweep en
 | Sign with `filippo.io/edwards25519`, on the stack (`edsign`) | Chosen. Nothing is cached, and `erase.CollectCaches` is gone. It costs one more SHA-512 block per signature. |
 
 The test now also requires that no expanded key is in memory while the key is current, which the first fix fails in every run.
+With `edsign` it passed 138 of 138 runs, half without AVX-512. The other two memory tests passed 66 of 66 each, after a fault of the test
+was fixed: it copied the directory of a running node, which failed in 6 of 128 runs.
 Like every erasure in memory, the fix needs the release build.
 
 No erasure may depend on `runtime.AddCleanup`. `runtime/secret` does not: the sweeper itself zeroes an object.
