@@ -428,6 +428,8 @@ That also showed a false sentence in `docs/api.md`, by which the delay starts ag
 
 **The violation of seed 2 is open.** A credential that had been revoked 2.4 s earlier signed 0.7 s after 3 members were paused, and got `no_quorum` after 1.75 s in place of `unauthenticated`.
 The 4 running members had the revocation. Each waits 300 ms before it refuses a credential, and the failovers past the paused members probably came between those waits; that is not traced. Nothing was signed.
+A scripted test gives two such triggers. With 3 paused members and a random order, the fourth refusal came after up to 1.2 s plus two round trips (1,000 runs each, at 1 to 200 ms), so members that take 290 ms longer miss the timeout.
+And each wait costs a failover, which no success refunds, so after 100 refusals a client no longer left a paused member, and got `overloaded`. Neither is fixed.
 
 ## Lost logs and shards, and the final code
 
