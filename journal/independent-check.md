@@ -440,6 +440,10 @@ The release build ran with its directories on tmpfs. Each run had its cores to i
 | ad3d212d | 7101 | 12 | the earlier 31, the growth and the overload | 65,399 | 1 omitted key in a list, 2 of P6 | 0 |
 | ad3d212d | 7102 | 4, at 50 sign calls per second | the 5 new ones | 8,570 | 0 | 1 |
 | d9b65ea5 | 7103 | 4, at 40 per second | those, and the 2 with `declare-intact`; 19 runs | 24,861 | 0 | 10 |
+| 779d1125 | 7104 | 14 | all 36, the growth and the overload | 72,520 | 1 of P6 | 0 |
+
+**The run on the final code failed**, with one retryable refusal in 61,873 checks of availability, and was not repeated. It had no wrong answer, no late one in 112,975, and all 2,473 keys
+signed under both quorums or were deleted. The checker's longest stall was 121 ms. Its `move_root` stopped a group that was not the root, so only seed 7101 moved the root.
 
 On 12 cores the checker's longest stall was 57 ms, and none of 107,200 answers was late. So the 101 inconclusive answers of seed 5 came from its 8 saturated cores.
 The one of seed 7102 was `overloaded` after 1.65 s, during which the checker, and so its SDK, was stalled for 1.4 s.
@@ -449,6 +453,7 @@ Those of seed 7103 were answers after more than 2 s. The 4 that the report print
 | --- | --- | --- |
 | `ListKeys` omitted an acknowledged key, 0.3 s after a false `declare-intact`. | The declared member is in service, so it answered the [read barrier](bug-unconfirmed-refusals.md) of 3 stale members. In the simulator, a lookup then also reported a used label as unused. The order is documented to permit only signing. | Fixed: an unproven member neither answers nor passes the barrier. `TestFalseDeclareIntactHidesNoKeyOrLabel` fails without that. After a true order beside only 3 others, lists and lookups of unused labels are now refused too. |
 | The SDK, signing through a member, returned `no_quorum` and `overloaded` after 1 ms, while 4 members signed. That was 0.7 and 1.1 s after the other 3 resumed. | A resumed member refused at once while it caught up: requests over JSON show that. The router returns one member's refusal only if its budget cannot pay for another attempt. Earlier outages had given this client 136 `no_quorum`, each after several failovers that overdraw the budget, and only a signature refills it, by a tenth of an attempt. The balance itself was not recorded. | **Open**, with `TestStaleCoordinatorCausesNoRefusalAfterAnOutage`. The budget keeps retries from prolonging an overload, so a change needs those measurements again. A member that lacks log entries could instead answer `unavailable`, whose failover is free. |
+| In seed 7104 the same route returned `no_quorum` for one of 3 inputs of a batch, which began 1 s into a partition of 3 from 4. | The message is that of a member on the smaller side. The batch ended at that member's timeout of 1.65 s, before the client's 1.75 s, which the router does only if the budget cannot pay for a failover. The group had had two outages in the 31 s before, and refusals in the first already ended early in this way. Denials between them pay for failovers, and get no refund. This too is inferred from the record and the code. | **Open**, as the same issue. A cut-off member does not know that it is, so `unavailable` would not cover this case. A budget that recovers with time, or counts a confirmed denial as a success, might; neither was tried. |
 
 One manual run lost 6 logs after a deletion had become final on them, and its shares were erased. After `fleet recover` the key was `deleted`, and the shard's other key signed.
 `delays_cancelled` still named that key among those whose deletion had ended.

@@ -13,7 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
-// An outage empties the budget. Afterwards the member that is asked first refuses, as a resumed one does until it has caught up.
+// An outage empties the budget. Afterwards the member that is asked first refuses, as one does that is catching up or cut off.
 func TestStaleCoordinatorCausesNoRefusalAfterAnOutage(t *testing.T) {
 	for _, code := range []apierror.Code{apierror.NoQuorum, apierror.Overloaded} {
 		synctest.Test(t, func(t *testing.T) {
@@ -41,7 +41,7 @@ func TestStaleCoordinatorCausesNoRefusalAfterAnOutage(t *testing.T) {
 				require.Error(t, runCall(func(*routing.Node) error { return apierror.New(apierror.NoQuorum, "scripted") }))
 			}
 			err := runBesideStaleMember()
-			testenv.ExpectFailure(t, "A resumed member causes refusals after an outage", func(t require.TestingT) { require.NoError(t, err) })
+			testenv.ExpectFailure(t, "One member causes refusals after an outage", func(t require.TestingT) { require.NoError(t, err) })
 		})
 	}
 }
