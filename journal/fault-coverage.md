@@ -89,3 +89,46 @@ The tests in the middle column alter every field on every run.
 | Topology documents (topology) | `TestSignatureCoversEveryByteButWhiteSpace` | `FuzzParse`, `FuzzParseSignedBody` |
 | Keystore, shard and bbolt files (keystore, shardstore, kv) | | `FuzzOpen`, `FuzzOpenBolt` |
 | Frames and signing messages (transport, signing) | | `FuzzReadFrame`, `FuzzVerifyHello`, `FuzzDecodeMessage`, `FuzzReceive`, `FuzzClientConnection`, `FuzzApprovalMessages`, `FuzzECDSAPayloads` |
+
+### The parsers that are new or changed since 9fe3d9d
+
+Each target ran for 5 minutes with one worker and the portable build, on commits from ad3d212d to 9beeff18. **None found a failure.** An asterisk marks the 11 that were added for this run, which were not tried against a planted bug.
+
+| input | package | target | executions |
+| --- | --- | --- | --- |
+| Import files | `cmd/dilmun` | `FuzzReadImportFile` | 940,090 |
+| Exported wallet secrets | `model/walletsecret` | `FuzzParse` | 1,599,214 |
+| SigV4 header | `server/kms` | `FuzzVerifyRequest` | 2,197,803 |
+| KMS request and key names | `server/kms` | `FuzzSignRequest` * | 2,533,757 |
+| KMS credentials file | `server/kms` | `FuzzParseCredentials` * | 2,004,918 |
+| Session certificates | `model/ownership` | `FuzzVerifySigner` | 2,136,458 |
+| Owner signatures and passkeys | `model/ownership` | `FuzzVerifyOwner` | 2,256,491 |
+| P-256 keys and signatures | `crypto/p256` | `FuzzVerify` | 1,478,615 |
+| JSON requests | `server/apihandler` | `FuzzUnmarshalJSON` * | 1,377,060 |
+| Binary requests | `api/apiwire` | `FuzzDecodeRequest` | 2,415,584 |
+| Topology document | `model/topology` | `FuzzParse` | 3,706,537 |
+| Signed body | `model/topology` | `FuzzParseSignedBody` | 2,945,588 |
+| Orders, certificate and revocations | `model/topology` | `FuzzParseOrders` * | 3,018,719 |
+| Proposals | `model/topology` | `FuzzVerifyProposal` * | 2,957,488 |
+| Entries of format 5 | `control/groupstate` | `FuzzApply` | 471,451 |
+| Routes and options of a step | `control/groupstate` | `FuzzApplyStep` * | 1,628,818 |
+| Parts of `restore-keys` | `control/groupstate` | `FuzzRestorePart` * | 1,720,904 |
+| Snapshot chunks, bindings and names | `control/groupstate` | `FuzzDecodeSnapshot` | 1,236,604 |
+| Entries of earlier formats | `control/migration/format4` | `FuzzApply` | 377,821 |
+| Snapshots of earlier formats | `control/migration/format4` | `FuzzDecodeSnapshot` | 1,687,398 |
+| Packed key records | `model/keyring` | `FuzzUnmarshalSlots` * | 3,603,293 |
+| Chunk and pointer files | `storage/chunkstore` | `FuzzReadDamagedFile` * | 2,640,505 |
+| bbolt files | `storage/kv` | `FuzzOpenBolt` | 634,608 |
+| Audit files | `operator/auditquery` | `FuzzRun` * | 713,552 |
+| Benchmark results | `operator/loadgen` | `FuzzReadResult` * | 1,696,059 |
+| Signing messages | `signing/wire` | `FuzzDecodeMessage` | 2,138,556 |
+| Direct frames | `signing/direct/server` | `FuzzServerFrames` | 75,810 |
+| A peer's messages to a signer | `signing` | `FuzzReceive` | 17,801 |
+| A client's messages to a signer | `signing` | `FuzzClientConnection` | 14,688 |
+| Approvals | `signing/signer` | `FuzzApprovalMessages` | 13,697 |
+| ECDSA payloads | `signing/signer/volepool` | `FuzzECDSAPayloads` | 1,052 |
+| Control messages on a live member | `testing/simulator/scenario` | `FuzzReceive` | 9 |
+
+The last five targets start a group for each input. The very last made 9 executions, so control messages rest on the two tests that mutate every field.
+Not fuzzed: the session file, the audit cursor and the snapshot pointer, each of which is one call of the JSON or CBOR library on a file that the product has written.
+The targets of the keystore, the shard files, the log store and the transport's frames were not run again.

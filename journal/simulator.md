@@ -226,3 +226,26 @@ All four are faults of the product in the measurement of absence, and none is a 
 
 These ranges ran with the results of the standard library's Ed25519 verification cached, by `go test -overlay`. That saves a third of the CPU time, and seeds 1 to 39 gave the same event counts with and without it.
 Profile-guided optimization and the vector paths gained nothing measurable.
+
+## Fresh seeds
+
+These seeds had never run. They include the operator's random orders, `fleet recover` (about 2 seeds in 5) and `restore-keys` (1 in 50).
+The first three ranges ran on ad3d212d, and took up the changes below as they arrived.
+
+| seeds | failed |
+| --- | --- |
+| 7,300,001 to about 7,300,230 | 7300051, 7300127 |
+| 7,301,001 to 7,303,250 | 7301406, 7301833 |
+| 7,311,001 to 7,312,000 | 7311038 |
+
+None was a lost key, a wrong answer or a leak. [test-changes.md](test-changes.md#since-9fe3d9d) lists the four changes of the simulator.
+
+| seed | cause | state |
+| --- | --- | --- |
+| 7300051 | P9: one client [avoided 3 healthy members](signer-selection.md#one-busy-client) after a partition. | Product; open. |
+| 7300127 | One member alone accepted the certificate of a replacement. The fault moved the checkpoint to that roster, and the member was wiped. The 4 survivors took the entry for one of another branch, and signed nothing more. | The fault was wrong: `fleet checkpoint` first waits for snapshots that the roster has signed. That is an argument from the code, and was not tried on real processes. |
+| 7311038 | A member had only one-way links beyond the limit, so no peer could date its heartbeats, and it expired. | The check was wrong. |
+| 7301406 | A member caught up just before its limit, but only a restored peer heard of that in time. | The check was wrong. |
+| 7301833 | A member counted as healed while it held back two records that were sealed to its lost update key. | The simulated operator was wrong. |
+
+A member could also sign an entry whose roster is the checkpoint itself, which would end the halt of 7300127 whatever the operator does. That was not built.
