@@ -131,4 +131,4 @@ Each target ran for 5 minutes with one worker and the portable build, on commits
 
 The last five targets start a group for each input. The very last made 9 executions, so control messages rest on the two tests that mutate every field.
 Not fuzzed: the session file, the audit cursor and the snapshot pointer, each of which is one call of the JSON or CBOR library on a file that the product has written.
-The targets of the keystore, the shard files, the log store and the transport's frames were not run again.
+The older targets of the keystore, the shard files, the log store and the transport's frames got only 30 s of CPU each, with 125,000 to 218,000 executions and no failure.
