@@ -53,3 +53,30 @@ The same comparison with 39e61e9, again without an invalid or refused signature.
 | median rate of creation, in keys/s | 20,611 | 19,102 |
 | p99 of Ed25519, in ms | 3.4, 4.0, 3.9 | 4.5, 4.2, 4.5 |
 | p99 of ECDSA, in ms | 5.4, 6.2, 6.2 | 7.0, 6.7, 7.1 |
+
+## A tenth of the fleet, shortly before 6f5d503
+
+This is a tenth of the fleet: 28 nodes on 14 machines of 3 cores, 300,000 keys (Zipf 0.99), and a refresh interval of 20 minutes. Each of 4 generators runs this,
+and `dilmun bench --merge` combines the results:
+
+```sh
+dilmun bench --key-file keys.jsonl --rate 2000 --generator-count 4 --generator-index $I --start-at $UNIX_TIME --result $I.json
+```
+
+The floor is the p99 of the slowest of 4 parallel TCP echoes from the generators to the servers, during the same run. The target for p99 is the floor, and twice
+that for ECDSA. Cells are p99 in ms, of 3 runs of 20 s unless the row gives a duration.
+
+| run | floor | Schnorr | ECDSA | refused |
+| --- | --- | --- | --- | --- |
+| peak: 2,000/s with 30% ECDSA | 6.3 to 21 | **7.6 to 31** | 12 to 36 | 0 |
+| the same for 3 minutes | 8.5 | **15.8** | **19.6** | 0 |
+| 3 times the peak | 9.1 to 21 | **18 to 37** | **40 to 58** | 0 |
+| the same for 30 s | 17.8 | **46** | **71** | **44** of 180,000 |
+| a zone killed, with 50% ECDSA, 40 s | 7.6 | **10.5** | **17.2** | 0 |
+| two nodes down, one beyond its group's reserve, 20 s | 7.5 | **10.5** | 15.0 | 0 |
+| 1,400/s from 4 clients | 6.8, 6.7, 4.8 | 6.4, **8.6, 5.9** | | 0 |
+| 1,400/s from 400 clients, `GOGC=off` | 12.4, 6.2, 7.1 | **19.7, 10.2, 11.1** | | 0 |
+
+In the worst runs at the peak, a generator's machine stalled. At 3 times the peak, **ECDSA can be slow or refused for up to 2 s while the members replace their keys**, here once per minute.
+The servers send 115 Mbit/s at the peak, and 376 with two nodes down. The highest resident size was 148 MB.
+[The journal](tail-latency.md#one-network) has each run.

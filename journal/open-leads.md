@@ -46,7 +46,7 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - The script of a lossy minority refused none of 5,400 requests on idle cores, and 13 and 21 of 2,700 on busy ones. In one of those the 4 clean members were in two epochs. There was no control. A later run on 2 cores refused none of 2,700.
 - [Garbage collection](packed-tables.md#the-tail) doubles the p99.9 at 2.5 million wallets. One such run beside other writers on its disk had a step above 100 ms, so a slow device still stalls the control plane.
 - A start maps a whole log file, so a retained log above about 1.1 GiB takes the resident size beyond 1.5 GiB, by calculation.
-- Bulk creation collapsed with 63 nodes on 4 cores, and with 280 on 18, once the spare keys had run out. Batches passed from group to group, their calls and handshakes took the CPU time, and key generation timed out.
+- Bulk creation collapsed with 63 nodes on 4 cores, and with 280 on 18, once the spare keys had run out. Batches passed from group to group, their calls and handshakes took the CPU time, and key generation timed out. [It did on the whole fleet too](where-the-time-goes.md#concurrent-bulk-creations).
 - 128 concurrent `RefreshKey` calls can time out.
 - A profile of BIP-340 without AVX-512, beside 9fe3d9d at the same time, had 5% more samples and no single cause: the audit log, `authorizeKey` and the control plane each took under 1% more.
 - A signer could send `StatusAccepted` only for a session that lasts 2 ms. Omitting it [saved CPU time](ecdsa-cost.md#not-adopted) at 500/s, in noisy runs. The policy's hedges and cancellations depend on it.

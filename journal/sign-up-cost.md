@@ -97,3 +97,9 @@ A sign-up's p99 exceeds 1 s beside a recovery only if the leader is killed. It t
 
 Their rules are in `control/migration/format1`. They cannot become ordinary steps, because the state has only [hashes](endorsed-steps.md#conversion) of the requests.
 The state machine keeps an adapter, the flags that mark converted records, and `isUnrelatedID` for the labels of formats 2 and 3.
+
+## A full group through the API
+
+`signup.sh 2500000 1 --concurrency 768 --check-keys` ran once on 97e22008, on 32 cores and ext4. It made 3,387 wallets per second, or all in 738 s, with 4.7 ms of the nodes' CPU time each.
+The p50 was 212 ms and the p99 578 ms, in a closed loop, and 135 requests got `overloaded`. The highest resident size was 1,151 MB. The listing took 24 s and the lookup of every label 226 s, and both matched.
+Three earlier runs of 35,000 wallets made 2,706 to 2,813 per second.
