@@ -906,3 +906,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 4c25e6df | The simulated operator counts no member as healed while it holds back a record (seed 7301833). | **Weaker** for the time of that hold. The model was wrong: such a record can be sealed to the lost update key. A second model checked it. |
 | cb437968 | Five helpers of the topology's tests take a `testing.TB`, for the new fuzz targets. | No assertion changed. |
 | 1c0d73c5 | The test of an expired certificate waits for the expiry before it reads the readiness. | A busy node can be unready earlier for another cause. The same assertions follow. A second model checked it. |
+| 36f5d61c | An expected failure names its known issue by its new title. | No assertion changed. A second model checked it. |
