@@ -47,6 +47,11 @@ type series struct {
 
 	// isIntact is true if the last write has succeeded, so that the file ends in a whole line of this release.
 	isIntact bool
+	// needsRollback is true while the file may have lines of a failed write. rollbackFile is the file before that write, or nil if there was none.
+	needsRollback bool
+	rollbackFile  fs.FileInfo
+	// hasRotated is true from a rotation until a later write is synced. Only that shows that the disk keeps what replaces the oldest file.
+	hasRotated bool
 	// syncedSequence is the Sequence of the last batch that this process has synced to the series.
 	syncedSequence uint64
 }
@@ -57,14 +62,52 @@ func (s *series) getRotatedPath(number uint64) string {
 	return filepath.Join(s.directory, fmt.Sprintf("%s-%010d%s", s.name, number, fileExtension))
 }
 
-// appendLines writes whole lines to one file. After an error, the file may have some of them.
+// appendLines writes whole lines to one file. It removes those of a failed call before it writes any
+// others, so a retry takes no further space: a device's error shows only at the sync, after the file has grown.
 func (s *series) appendLines(data []byte, needsSync bool) error {
+	if err := s.rollBack(); err != nil {
+		return err
+	}
 	err := s.prepareFile(int64(len(data)))
 	if err == nil {
-		err = s.writeFile(data, needsSync)
+		err = s.writeOrRollBack(data, needsSync || s.hasRotated)
 	}
-	s.isIntact = err == nil
+	if s.isIntact = err == nil; s.isIntact && s.hasRotated {
+		s.hasRotated = false
+		s.deleteOldestFiles()
+	}
 	return err
+}
+
+func (s *series) writeOrRollBack(data []byte, needsSync bool) error {
+	before, err := os.Stat(s.getPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err = s.writeFile(data, needsSync); err != nil {
+		s.needsRollback, s.rollbackFile = true, before
+	}
+	return errors.Join(err, s.rollBack())
+}
+
+// rollBack truncates the file to its size before a failed write, unless a tool has replaced or truncated it.
+func (s *series) rollBack() error {
+	if !s.needsRollback {
+		return nil
+	}
+	var size int64
+	if s.rollbackFile != nil {
+		size = s.rollbackFile.Size()
+	}
+	info, err := os.Stat(s.getPath())
+	if err == nil && info.Size() > size && (s.rollbackFile == nil || os.SameFile(s.rollbackFile, info)) {
+		err = os.Truncate(s.getPath(), size)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.needsRollback = false
+	return nil
 }
 
 func (s *series) writeFile(data []byte, needsSync bool) error {
@@ -107,7 +150,7 @@ func (s *series) prepareFile(size int64) error {
 	return nil
 }
 
-// rotateFile gives the current file the next number, and deletes the files beyond maxFileCount.
+// rotateFile gives the current file the next number.
 func (s *series) rotateFile() error {
 	numbers, err := s.listNumbers()
 	if err != nil {
@@ -121,11 +164,19 @@ func (s *series) rotateFile() error {
 	if err := os.Rename(s.getPath(), s.getRotatedPath(number)); err != nil {
 		return err
 	}
-	// The deletions come first, because they may free the space for the number.
-	for _, deletedNumber := range numbers[:max(len(numbers)+2-max(s.maxFileCount, 2), 0)] {
-		s.deleteFile(s.getRotatedPath(deletedNumber))
-	}
+	s.hasRotated = true
 	return vfs.ReplaceFile(vfs.OS{}, numberPath, strconv.AppendUint(nil, number, 10))
+}
+
+// deleteOldestFiles deletes the files beyond maxFileCount. The next rotation repeats a deletion that fails.
+func (s *series) deleteOldestFiles() {
+	numbers, err := s.listNumbers()
+	if err != nil {
+		s.logger.Warn("cannot list the rotated audit files", "directory", s.directory, "error", err)
+	}
+	for _, number := range numbers[:max(len(numbers)+1-max(s.maxFileCount, 2), 0)] {
+		s.deleteFile(s.getRotatedPath(number))
+	}
 }
 
 // listNumbers returns the numbers of the rotated files in ascending order.
