@@ -120,7 +120,11 @@ func TestThreeMembersNeitherSilenceAnAlertNorRaiseOneForTheirGroup(t *testing.T)
 		}
 	}
 	addTest("DilmunGroupMetricsMissing", true, nil, healthySeries)
+	runRuleTests(t, tests)
+}
 
+// runRuleTests runs promtool tests on the rule file.
+func runRuleTests(t *testing.T, tests []map[string]any) {
 	rulePath, err := filepath.Abs(filepath.Join(repositoryRoot, "deploy", "alerts.yml"))
 	require.NoError(t, err)
 	content, err := yaml.Marshal(map[string]any{"rule_files": []string{rulePath}, "tests": tests})
