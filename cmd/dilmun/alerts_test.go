@@ -16,8 +16,8 @@ import (
 const repositoryRoot = "../.."
 
 type alertRule struct {
-	Alert, Expr string
-	Annotations map[string]string
+	Alert, Record, Expr string
+	Annotations         map[string]string
 }
 
 func readRepositoryFile(t *testing.T, path string) string {
@@ -88,12 +88,16 @@ func TestHealthyNodeExportsEverySeriesOfTheAlertRules(t *testing.T) {
 		for _, list := range findCaptures(`\b(?:by|on) \((.*?)\)`, rule.Expr) {
 			labelNames = append(labelNames, strings.Split(list, ", ")...)
 		}
-		labelNames = slices.DeleteFunc(labelNames, func(name string) bool { return name == "job" || name == "instance" })
+		labelNames = slices.DeleteFunc(labelNames, func(name string) bool { return name == "job" || name == "instance" || name == "target" })
 
 		for _, selector := range selectors {
 			expectedLabels := findCaptures(`(\w+=".*?")`, selector[2])
+			// The left side of a join supplies each label but those of group_left.
+			_, rightSide, _ := strings.Cut(rule.Expr, " on (job, instance) ")
 			for _, name := range labelNames {
-				expectedLabels = append(expectedLabels, name+`="`)
+				if strings.Contains(rightSide, selector[1]) == strings.Contains(rightSide, "group_left ("+name+")") {
+					expectedLabels = append(expectedLabels, name+`="`)
+				}
 			}
 			isExported := slices.ContainsFunc(samples, func(sample string) bool {
 				name, labels, _ := strings.Cut(strings.Replace(sample, " ", "{", 1), "{")
