@@ -217,7 +217,7 @@ func (n *node) serve(ctx context.Context) error {
 	defer apiListener.Close()
 	server := apiserver.New(apiserver.Config{
 		Node: n.config.Node, Backend: backend{n}, Ring: n.ring, Direct: n.direct, Roots: n.identity.GetRoots(),
-		Dialer: n.dialer, Logger: n.logger, Registerer: n.registry, DataDirectory: n.config.DataDirectory,
+		Dialer: n.dialer, Logger: n.logger, Registerer: n.registry, DataDirectory: n.config.DataDirectory, OnSignDenial: n.signing.AuditDenial,
 	})
 	tasks, ctx := errgroup.WithContext(ctx)
 	if n.config.AdminListen != "" {

@@ -14,6 +14,7 @@ import (
 	"context"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
@@ -66,6 +67,13 @@ func New(config Config, registerProtocols ...func(*signer.Signer)) *Service {
 // not repeat as a signer, and must not modify the request afterwards.
 func (s *Service) Sign(ctx context.Context, request *auth.Request) (*Result, error) {
 	return s.Coordinator.Sign(ctx, request, coordinator.RequestTimeout, nil)
+}
+
+// AuditDenial records a request that this member has denied without asking a signer.
+func (s *Service) AuditDenial(request *auth.Request, code apierror.Code) {
+	if s.config.Audit != nil {
+		s.config.Audit(signer.NewAuditRecord(request, wire.GetMemberOrigin(s.config.Seat), string(code)))
+	}
 }
 
 // CheckCapacity is Coordinator.CheckCapacity, and counts the refusal.

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/importshare"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -72,6 +73,8 @@ type Config struct {
 	Logger *slog.Logger
 	// DataDirectory is placement.Config.DataDirectory.
 	DataDirectory string
+	// OnSignDenial, unless it is nil, receives each admitted signing request that the node denies without asking a signer.
+	OnSignDenial func(*auth.Request, apierror.Code)
 	// Registerer receives the request metrics. It may be nil.
 	Registerer prometheus.Registerer
 }

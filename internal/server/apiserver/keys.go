@@ -146,6 +146,9 @@ func (s keyService) Sign(ctx context.Context, message *dilmunv1.SignRequest) (*d
 func (s *Server) serveSign(ctx context.Context, request *auth.Request) (*dilmunv1.SignResponse, error) {
 	key, err := s.findCoveredKey(ctx, request)
 	if err != nil {
+		if code := apierror.GetCode(err); s.config.OnSignDenial != nil && (code == apierror.PermissionDenied || code == apierror.KeyNotFound) {
+			s.config.OnSignDenial(request, code)
+		}
 		return nil, err
 	}
 	result, err := s.config.Backend.Sign(ctx, request)

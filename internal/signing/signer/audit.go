@@ -1,6 +1,9 @@
 package signer
 
 import (
+	"crypto/sha256"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -28,4 +31,13 @@ type AuditRecord struct {
 	Owner, SessionKey []byte
 	// Outcome is OutcomeSigned or the API error code of a denial.
 	Outcome string
+}
+
+// NewAuditRecord returns a record with the fields of request, and without an epoch or an owner.
+func NewAuditRecord(request *auth.Request, coordinator wire.Origin, outcome string) AuditRecord {
+	return AuditRecord{
+		CredentialID: request.CredentialID, RequestID: request.RequestID, KeyID: request.KeyID,
+		MessageHash: sha256.Sum256(request.Message), Coordinator: coordinator, Outcome: outcome,
+		Path: request.Path, Taproot: request.Taproot, MerkleRoot: request.MerkleRoot,
+	}
 }

@@ -2,7 +2,6 @@ package signer
 
 import (
 	"bytes"
-	"crypto/sha256"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -54,16 +53,12 @@ func (s *Session) DenyRequest(err error) {
 
 func (s *Session) auditOutcome(outcome string) {
 	if audit := s.owner.Audit; audit != nil && !s.isEnded {
-		var sessionKey []byte
+		record := NewAuditRecord(s.Request, s.id.origin, outcome)
+		record.Owner, record.Epoch = s.keyOwner, s.Epoch
 		if certificate, _, isSession := auth.CutSessionCertificate(s.Request.OwnerSignature); isSession && s.keyOwner != nil {
-			sessionKey = bytes.Clone(certificate.PublicKey)
+			record.SessionKey = bytes.Clone(certificate.PublicKey)
 		}
-		audit(AuditRecord{
-			Owner: s.keyOwner, SessionKey: sessionKey,
-			CredentialID: s.Request.CredentialID, RequestID: s.Request.RequestID, KeyID: s.Request.KeyID,
-			MessageHash: sha256.Sum256(s.Request.Message), Epoch: s.Epoch, Coordinator: s.id.origin, Outcome: outcome,
-			Path: s.Request.Path, Taproot: s.Request.Taproot, MerkleRoot: s.Request.MerkleRoot,
-		})
+		audit(record)
 	}
 }
 
