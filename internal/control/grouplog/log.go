@@ -38,7 +38,7 @@ type Host interface {
 	// AdvanceRoster returns the roster after an entry, whose running hash is logHash. It depends on nothing but its arguments.
 	// isPastBarrier says whether that entry or an earlier one has the current format.
 	AdvanceRoster(before roster.Roster, data []byte, logHash [32]byte, isPastBarrier bool) roster.Roster
-	// HasCurrentFormat reports whether data is an entry of StoreFormat.
+	// HasCurrentFormat reports whether data is an entry that ends the formats 1 to 4.
 	HasCurrentFormat(data []byte) bool
 	// IsPastBarrier reports whether the stored log through index, which is at least the certified index, has such an entry.
 	IsPastBarrier(index uint64) bool

@@ -12,8 +12,11 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 )
 
-// StoreFormat is the format of the log's entries, because a release would apply a later entry as an empty one.
-const StoreFormat = 5
+// StoreFormat is the latest format of the log, because a release would apply a later entry as an empty one.
+const StoreFormat = 6
+
+// unsignedBarrierFormat is the format whose barrier needs header.UpgradeIndex, because any leader could log it.
+const unsignedBarrierFormat = 5
 
 // The formats from firstStoreFormat on have the same rows.
 const firstStoreFormat = 1
@@ -95,7 +98,7 @@ type header struct {
 	// copies of a store that have diverged.
 	Tag         uint64 `cbor:"10,keyasint,omitempty"`
 	PreviousTag uint64 `cbor:"11,keyasint,omitempty"`
-	// UpgradeIndex is Certified at the time at which Format was raised.
+	// UpgradeIndex is Certified at the time at which Format reached unsignedBarrierFormat.
 	UpgradeIndex uint64 `cbor:"12,keyasint,omitempty"`
 }
 
@@ -135,9 +138,10 @@ func OpenStore(rows kv.Store, counter Counter, identity [32]byte) (*Store, error
 	}
 	s.header = header{Identity: identity}
 	s.LoadRow(tableHeader, 0, &s.header)
-	if s.header.Format != StoreFormat {
-		s.header.Format, s.header.UpgradeIndex = StoreFormat, s.header.Certified
+	if s.header.Format < unsignedBarrierFormat {
+		s.header.UpgradeIndex = s.header.Certified
 	}
+	s.header.Format = StoreFormat
 	switch {
 	case s.err != nil:
 		return nil, s.err
@@ -274,7 +278,7 @@ func (s *Store) SetIntact(isIntact bool) {
 // GetCounter returns the number of the last Sync.
 func (s *Store) GetCounter() uint64 { return s.header.Counter }
 
-// GetUpgradeIndex returns the last entry that an earlier release has certified in this log, or 0.
+// GetUpgradeIndex returns the last entry that a release before log format 5 has certified in this log, or 0.
 func (s *Store) GetUpgradeIndex() uint64 { return s.header.UpgradeIndex }
 
 // GetTerm returns the current Raft term.

@@ -56,12 +56,12 @@ func (c Command) IsKeyRecovery() bool {
 
 // EncodeEntry returns the data of an entry. The record may be nil.
 func EncodeEntry(record *Record, commands []Command) []byte {
-	return codec.Marshal(Entry{Format: FormatVersion, Record: record, Commands: commands})
+	return codec.Marshal(Entry{Format: EntryFormat, Record: record, Commands: commands})
 }
 
 // EncodeSnapshotPoint is EncodeEntry for an entry with IsSnapshotPoint.
 func EncodeSnapshotPoint(record *Record, commands []Command) []byte {
-	return codec.Marshal(Entry{Format: FormatVersion, Record: record, Commands: commands, IsSnapshotPoint: true})
+	return codec.Marshal(Entry{Format: EntryFormat, Record: record, Commands: commands, IsSnapshotPoint: true})
 }
 
 // DecodeEntry decodes untrusted data. Raft's empty entries decode as empty.
@@ -73,9 +73,9 @@ func DecodeEntry(data []byte) (Entry, error) {
 	if err := codec.Unmarshal(data, &entry); err != nil {
 		return Entry{}, fmt.Errorf("decode log entry: %w", err)
 	}
-	if entry.Format != FormatVersion || len(entry.Commands) > MaxCommandCount {
+	if entry.Format != EntryFormat || len(entry.Commands) > MaxCommandCount {
 		return Entry{}, fmt.Errorf("log entry has format %d and %d commands, expected format %d and at most %d",
-			entry.Format, len(entry.Commands), FormatVersion, MaxCommandCount)
+			entry.Format, len(entry.Commands), EntryFormat, MaxCommandCount)
 	}
 	return entry, nil
 }
@@ -90,7 +90,7 @@ func (e *Entry) listRequests() (requests []*auth.Request) {
 }
 
 // HasCurrentFormat is false for the view of an earlier state, which lacks all names and requests.
-func (s *State) HasCurrentFormat() bool { return s.Format == FormatVersion }
+func (s *State) HasCurrentFormat() bool { return s.Format >= EntryFormat }
 
 // ApplyEntry applies the entry at s.Index+1. logHash is the log's running hash after it.
 func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
@@ -104,6 +104,12 @@ func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 		change()
 	}
 	entry, err := DecodeEntry(data)
+	if err != nil {
+		if after, isBarrier := s.advanceRosterAtBarrier(s.Roster, data); isBarrier {
+			s.crossBarrier(after)
+			return s.effects
+		}
+	}
 	run(func() { s.effects.IsSnapshotPoint = entry.IsSnapshotPoint }, err)
 	if entry.Record != nil {
 		run(s.prepareRecord(entry.Record))
@@ -173,6 +179,10 @@ func (s *State) prepareCommand(command *Command) (func(), error) {
 // AdvanceRoster returns the roster after an entry. It reads only the constant
 // parts of s, so members can sign the result before they apply the entry.
 func (s *State) AdvanceRoster(before roster.Roster, data []byte, logHash [32]byte) roster.Roster {
-	entry, _ := DecodeEntry(data) // A malformed entry is empty.
+	entry, err := DecodeEntry(data)
+	if err != nil {
+		after, _ := s.advanceRosterAtBarrier(before, data)
+		return after
+	}
 	return s.advanceRoster(before, entry, logHash)
 }

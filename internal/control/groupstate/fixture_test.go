@@ -37,7 +37,13 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, scope roster.Scope) *fixture {
+	return newFixtureOfFormat(t, scope, groupstate.FormatVersion)
+}
+
+// newFixtureOfFormat takes groupstate.EntryFormat for a log before its barrier.
+func newFixtureOfFormat(t testing.TB, scope roster.Scope, format int) *fixture {
 	f := &fixture{Group: exchangetest.NewGroup(t, scope), t: t}
+	f.State.Format, f.State.Roster.HasLatestRules = format, format == groupstate.FormatVersion
 	f.topology = &topology.Topology{
 		ClusterID: scope.ClusterID, Settings: topology.NewSettings(), Groups: []topology.Group{{Generation: 1}, {Generation: 2}},
 		Credentials: []topology.Credential{{ID: "client", PublicKey: roster.GetPublicKey(credentialKey), Roles: topology.AllRoles}},

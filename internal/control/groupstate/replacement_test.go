@@ -19,7 +19,7 @@ func TestReplacementPublishesTheLastEpochOfTheFormerMachine(t *testing.T) {
 		group.Members[6].Replacement = topology.Replacement{Serial: 1, MemberKey: roster.Key{1}}
 	})
 	// The former machine can open the record of the same entry.
-	entry := groupstate.Entry{Format: groupstate.FormatVersion, Record: f.RequireRecord(f.State.GetSubject(0), quorum), Commands: []groupstate.Command{order}}
+	entry := groupstate.Entry{Format: groupstate.EntryFormat, Record: f.RequireRecord(f.State.GetSubject(0), quorum), Commands: []groupstate.Command{order}}
 	effects := f.State.ApplyEntry(codec.Marshal(entry), [32]byte{})
 	require.Empty(t, effects.Errors)
 	for number := range f.State.Shards {

@@ -87,7 +87,7 @@ func encodeLater(value any) func() []byte { return func() []byte { return codec.
 // CaptureSnapshot returns the state as a tree that later entries do not change. It encodes the core and the changed headers of shards.
 // Key records and names are encoded when the tree is used, on any goroutine, and unchanged ones keep the chunks of the last snapshot.
 func (s *State) CaptureSnapshot() *chunkstore.Tree {
-	core := *s
+	core, format := *s, s.Format
 	core.Shards, core.Placements, core.TopologyDocument = nil, NameTable{}, nil
 	coreChunk := chunkstore.WrapBytes(codec.Marshal(&core))
 	if c := &s.chunks; c.topologyChunk == nil || !isSameSlice(c.document, s.TopologyDocument) {
@@ -100,7 +100,7 @@ func (s *State) CaptureSnapshot() *chunkstore.Tree {
 	}
 	root := chunkstore.NewChunk(func() []byte {
 		return codec.Marshal(manifest{
-			Format: FormatVersion, Core: coreChunk.GetRef(), Topology: topologyChunk.GetRef(),
+			Format: format, Core: coreChunk.GetRef(), Topology: topologyChunk.GetRef(),
 			Headers: listRefs(headers), Records: listRefs(records), PublicKeys: listRefs(publicKeys), Names: listRefs(names),
 		})
 	})
@@ -175,9 +175,9 @@ func decodeManifest(root []byte) (*manifest, error) {
 	if err := codec.UnmarshalTrusted(root, &m); err != nil {
 		return nil, fmt.Errorf("decode the snapshot's manifest: %w", err)
 	}
-	if m.Format != FormatVersion || len(m.Records) != len(m.PublicKeys) {
-		return nil, fmt.Errorf("the snapshot's manifest has format %d and chunks for %d and %d shards, expected format %d and equal counts",
-			m.Format, len(m.Records), len(m.PublicKeys), FormatVersion)
+	if m.Format < EntryFormat || m.Format > FormatVersion || len(m.Records) != len(m.PublicKeys) {
+		return nil, fmt.Errorf("the snapshot's manifest has format %d and chunks for %d and %d shards, expected format %d to %d and equal counts",
+			m.Format, len(m.Records), len(m.PublicKeys), EntryFormat, FormatVersion)
 	}
 	return &m, nil
 }
@@ -252,11 +252,12 @@ func (s *State) loadCore(l *snapshotLoader, m *manifest) error {
 	if err != nil {
 		return err
 	}
-	if s.Format != FormatVersion || len(s.Shards) > 0 || !s.Placements.IsZero() || s.Outcomes == nil || slices.Contains(slices.Collect(maps.Values(s.Outcomes)), nil) {
+	if s.Format != m.Format || len(s.Shards) > 0 || !s.Placements.IsZero() || s.Outcomes == nil || slices.Contains(slices.Collect(maps.Values(s.Outcomes)), nil) {
 		return errors.New("the snapshot's core has another format than its manifest, a shard, a name or a null outcome")
 	}
 	l.addBytes(m.Core, data)
 	s.Roster.Authority, s.Roster.KeyAnchors, s.Roster.WithdrawnSerials = s.Authority, s.KeyAnchors, s.WithdrawnSerials
+	s.Roster.HasLatestRules = s.HasLatestRules()
 	return nil
 }
 

@@ -20,8 +20,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// FormatVersion covers entries, snapshots and the rules of ApplyEntry. Package migration reads the earlier formats.
-const FormatVersion = 5
+const (
+	// FormatVersion covers snapshots and the rules of ApplyEntry.
+	FormatVersion = 6
+	// EntryFormat is the format of every Entry, and that of a state before its barrier. Package migration reads the earlier formats.
+	EntryFormat = 5
+)
 
 // Seat is the log's knowledge of one member.
 type Seat struct {
@@ -139,7 +143,7 @@ const (
 // State is the result of applying the log through Index. All times are group
 // time: the median of the members' signed clocks, in Unix milliseconds.
 type State struct {
-	// Format is FormatVersion, except in the read-only view that package migration gives of an earlier state.
+	// Format is EntryFormat or FormatVersion, except in the read-only view that package migration gives of an earlier state.
 	Format int              `cbor:"1,keyasint"`
 	Scope  roster.Scope     `cbor:"2,keyasint"`
 	Index  uint64           `cbor:"3,keyasint"`
@@ -227,8 +231,9 @@ type Effects struct {
 	creations []newKeys
 }
 
-// New returns the state of a new group.
+// New returns an empty state with the rules of FormatVersion.
 func New(scope roster.Scope, genesis roster.Roster, operatorKey roster.Key) *State {
+	genesis.HasLatestRules = true
 	return &State{Format: FormatVersion, Scope: scope, Roster: genesis, Authority: genesis.Authority, Outcomes: map[RequestKey]*Outcome{}, operatorKey: operatorKey}
 }
 

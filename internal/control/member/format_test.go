@@ -8,9 +8,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
 func TestStoreFormatFollowsTheFormatOfEntries(t *testing.T) {
-	format, _ := codec.ReadFormat(groupstate.EncodeEntry(nil, nil))
+	format, _ := codec.ReadFormat(groupstate.EncodeBarrier(roster.Signatures{}))
 	require.Equal(t, grouplog.StoreFormat, format)
 }

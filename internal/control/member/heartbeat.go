@@ -56,6 +56,8 @@ type Heartbeat struct {
 	NeedsSnapshot bool
 	// Live is the sender's getSeatsToHeal.
 	Live seat.Set
+	// BarrierSignature is the sender's signBarrier.
+	BarrierSignature []byte
 }
 
 func (m *Member) sendHeartbeats() { m.sendHeartbeatsTo(m.peers.seats) }
@@ -74,6 +76,7 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 		common.MissingEndorsements, common.IsWithinReserve = m.endorsements.missing, m.isWithinReserve
 		common.NeedsSnapshot = m.snapshots.schedule.NeedsPoint(m.getUptime())
 		common.Connectivity, common.Live = m.getConnectivity(m.config.Seat), m.getSeatsToHeal()
+		common.BarrierSignature = m.signBarrier()
 	}
 	for to := range peers.All() {
 		heartbeat := common

@@ -19,7 +19,7 @@ import (
 )
 
 // WireFormat is the version of Message.
-const WireFormat = 5
+const WireFormat = 6
 
 // Message is the payload of an Envelope. One field is set besides the format and the topology.
 type Message struct {

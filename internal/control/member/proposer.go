@@ -94,7 +94,7 @@ func (m *Member) proposeEntries() {
 	l := m.leadership
 	// A topology may change the roster or the shards.
 	l.proposed, l.isVoiding = nil, true
-	if m.proposeKeyRecovery() {
+	if m.proposeKeyRecovery() || m.proposeBarrier() {
 		return
 	}
 	if signed := m.selectLoggableTopology(); signed != nil {

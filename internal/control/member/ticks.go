@@ -16,7 +16,8 @@ const (
 )
 
 func (m *Member) sendReport(leader seat.Index, tickIndex uint64) {
-	if tickIndex != m.state.TickIndex || len(m.listOmittedCancellations()) > 0 || m.isReportEarly() {
+	// A leader that withholds the barrier gets no tick, so no delay or erasure advances under the earlier rules.
+	if !m.state.HasLatestRules() || tickIndex != m.state.TickIndex || len(m.listOmittedCancellations()) > 0 || m.isReportEarly() {
 		return
 	}
 	// The order suspends each delay, because a lost entry may have cancelled it. No tick may end one first.

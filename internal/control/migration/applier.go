@@ -1,6 +1,6 @@
 // Package migration applies a log that may begin in the formats 1 to 4. No other package knows their rules.
 //
-// Start with Applier. The barrier is the first entry of groupstate.FormatVersion. Package format4 applies the entries
+// Start with Applier. The barrier is the first entry of groupstate.EntryFormat. Package format4 applies the entries
 // before it, convert.go converts their state, and package groupstate applies the rest. The conversion writes
 // nothing, so a restart repeats it from the stored snapshot.
 package migration

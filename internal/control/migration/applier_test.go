@@ -48,7 +48,7 @@ func TestEntryOfAnEarlierFormatAppliesOnlyBeforeTheBarrier(t *testing.T) {
 
 func TestMalformedEntryIsNoBarrier(t *testing.T) {
 	applier, _ := newRotation()
-	for _, entry := range [][]byte{nil, {0xff}, codec.Marshal(map[int]any{1: groupstate.FormatVersion, 3: "text"}), codec.Marshal(map[int]any{1: groupstate.FormatVersion + 1})} {
+	for _, entry := range [][]byte{nil, {0xff}, codec.Marshal(map[int]any{1: groupstate.EntryFormat, 3: "text"}), codec.Marshal(map[int]any{1: groupstate.FormatVersion + 1})} {
 		applier.ApplyEntry(entry, [32]byte{})
 		require.False(t, applier.State.HasCurrentFormat())
 	}

@@ -18,7 +18,7 @@ func convertState(earlier *format4.State, state *groupstate.State) {
 	earlier.CompleteFormats()
 	convertView(earlier, state)
 	convertRequests(earlier, state)
-	state.Format = groupstate.FormatVersion
+	state.Format = groupstate.EntryFormat
 }
 
 // convertView sets what a member needs to sign, to catch up and to authorize its peers. It runs

@@ -8,7 +8,7 @@ import (
 // HasCurrentFormat reports whether data is an entry that ends the rules of the earlier formats.
 func HasCurrentFormat(data []byte) bool {
 	entry, _ := groupstate.DecodeEntry(data) // A malformed entry is empty.
-	return entry.Format == groupstate.FormatVersion
+	return entry.Format == groupstate.EntryFormat
 }
 
 // DecodeEntry decodes an untrusted entry of any format, for a reader other than the Applier. Of an earlier

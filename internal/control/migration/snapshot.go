@@ -35,7 +35,7 @@ func isEarlierSnapshot(root []byte) (bool, error) {
 	if format > groupstate.FormatVersion {
 		return false, fmt.Errorf("the state snapshot has format %d, expected 1 to %d; %w", format, groupstate.FormatVersion, release.ErrUnknownFormat)
 	}
-	return format < groupstate.FormatVersion, nil
+	return format < groupstate.EntryFormat, nil
 }
 
 func listPublicKeyChunks(shards []*format4.Shard) (refs []chunkstore.Ref, err error) {

@@ -61,6 +61,8 @@ type Roster struct {
 	KeyAnchors [seat.Count][32]byte `json:"-" cbor:"-"`
 	// WithdrawnSerials holds, per seat, the serial of the last replace order that the log has withdrawn. Only members know it.
 	WithdrawnSerials [seat.Count]uint64 `json:"-" cbor:"-"`
+	// HasLatestRules is true from the barrier of log format 6 on. Only members know it.
+	HasLatestRules bool `json:"-" cbor:"-"`
 }
 
 // GetDecidedSerial returns the serial through which no further replace order for a seat has an effect.

@@ -40,7 +40,9 @@ type fixture struct {
 
 func newFixture(t testing.TB, scope roster.Scope) *fixture {
 	f := &fixture{Group: exchangetest.NewGroup(t, scope), t: t}
-	f.State = format4.New(scope, f.Group.State.Roster, roster.GetPublicKey(f.OperatorKey))
+	genesis := f.Group.State.Roster
+	genesis.HasLatestRules = false
+	f.State = format4.New(scope, genesis, roster.GetPublicKey(f.OperatorKey))
 	f.topology = &topology.Topology{
 		ClusterID: scope.ClusterID, Settings: topology.NewSettings(), Groups: []topology.Group{{Generation: 1}, {Generation: 2}},
 		Credentials: []topology.Credential{{ID: "client", PublicKey: roster.GetPublicKey(credentialKey), Roles: topology.AllRoles}},

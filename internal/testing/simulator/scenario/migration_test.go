@@ -148,7 +148,7 @@ func TestFixturesSurviveAPowerCutAtEachWriteOfTheMigration(t *testing.T) {
 }
 
 func TestLaggingMemberCrossesTheBarrierFromOnePeer(t *testing.T) {
-	runOnFixtures(t, groupstate.FormatVersion, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+	runOnFixtures(t, lastEarlierFormat, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
 		c := loadCluster(1)
 		peers, lagging := c.Nodes[:fixturetest.LaggingNode], c.Nodes[fixturetest.LaggingNode]
 		// The restart checks of the others need all 7 members. The lagging one then returns to its stored files.
@@ -192,7 +192,7 @@ func TestLaggingMemberCrossesTheBarrierFromOnePeer(t *testing.T) {
 }
 
 func TestMembersSignBeforeTheBarrier(t *testing.T) {
-	runOnFixtures(t, lastEarlierFormat, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+	runOnFixtures(t, groupstate.EntryFormat-1, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
 		c := loadCluster(1)
 		c.dropMessages(isRaftMessage)
 		startNodes(c.Nodes[:]...)
@@ -214,7 +214,7 @@ func TestMembersSignBeforeTheBarrier(t *testing.T) {
 }
 
 func TestMemberWithoutItsDataRejoinsDuringTheMigration(t *testing.T) {
-	runOnFixtures(t, groupstate.FormatVersion, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+	runOnFixtures(t, lastEarlierFormat, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
 		c := loadCluster(1)
 		c.Nodes[2].WipeDataDirectory()
 		startNodes(c.Nodes[:]...)
@@ -224,7 +224,7 @@ func TestMemberWithoutItsDataRejoinsDuringTheMigration(t *testing.T) {
 
 // The snapshots of formats 4 and 5 are signed, and entries follow them. The earlier releases signed none.
 func TestMembersAdoptASnapshotOfAnEarlierFormat(t *testing.T) {
-	runOnFixtures(t, groupstate.FormatVersion, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+	runOnFixtures(t, lastEarlierFormat, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
 		c := loadCluster(1)
 		lost := c.Nodes[:4]
 		for _, node := range lost {
