@@ -157,7 +157,10 @@ func TestSecondKeyRecoveryCorrectsAWrongKey(t *testing.T) {
 			c.orderKeyRecovery(c.buildKeyRecovery(c.Nodes[wrongSeat]))
 			require.NotZero(t, replacedCount)
 			for _, node := range c.Nodes {
-				require.Equal(t, version, node.GetStatus().Roster.Version)
+				// A member without a log has no roster.
+				if node.GetState() != member.StateRejoining {
+					require.Equal(t, version, node.GetStatus().Roster.Version)
+				}
 			}
 			c.Intercept = nil
 			c.requireRecoveredGroup()

@@ -87,7 +87,8 @@ func TestLeaderThatResignedDoesNotReturnForItsLinks(t *testing.T) {
 	c.dropMessages(func(p *simulator.Packet, message *member.Message) bool {
 		return p.From == leader && isRaftType(message, raftpb.MsgApp)
 	})
-	followers[0].CreateKeys(keyid.Ed25519, 1)
+	// Only this member has a link to every possible successor.
+	leader.CreateKeys(keyid.Ed25519, 1)
 	require.False(t, c.RunUntil(30*time.Second, func() bool { return leader.GetStatus().Leader == int(leader.Seat) }))
 }
 
