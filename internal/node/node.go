@@ -137,6 +137,10 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	ownTopology, err := initialTopology.SelectGroup(n.group)
+	if err != nil {
+		return nil, err
+	}
 	n.topology.Store(initialTopology)
 	wakeup.SetGroup(fmt.Sprint(initialTopology.ClusterID, n.group))
 	if n.identity, err = pki.LoadIdentity(config.TLS, config.Node); err != nil {
@@ -164,7 +168,7 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 		Identity: n.identity, Listener: peerListener, Dialer: n.dialer,
 		IsAuthorized: n.ring.IsPeerAuthorized, Receive: n.dispatchMessage, Logger: logger, Batch: &n.writes,
 	})
-	n.signing = n.newSigningService()
+	n.signing = n.newSigningService(ownTopology.Topology)
 	n.direct = directserver.New(directserver.Config{
 		Node: config.Node, GetTopology: n.topology.Load, Signer: n.signing.Signer, Registerer: n.registry, Batch: &n.writes,
 		GetResponsivePeers: func() seat.Set { return n.transport.GetResponsivePeers(transport.Signing) },
@@ -173,7 +177,7 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 	return n, nil
 }
 
-func (n *node) newSigningService() *signing.Service {
+func (n *node) newSigningService(initialTopology *topology.Topology) *signing.Service {
 	config := signing.Config{
 		Seat: n.seat, Ring: n.ring, Logger: n.logger, Registerer: n.registry,
 		GetTopology: func() *topology.Topology { return n.topology.Load().Topology },
@@ -184,7 +188,7 @@ func (n *node) newSigningService() *signing.Service {
 			Directory: cmp.Or(settings.Directory, filepath.Join(n.config.DataDirectory, auditDirectoryName)),
 			SpoolPath: filepath.Join(n.config.DataDirectory, "audit-spool.json"),
 			Node:      n.config.Node, MaxFileMiB: settings.MaxFileMiB, MaxFileCount: settings.MaxFileCount, MaxChangeFileCount: settings.MaxChangeFileCount,
-			Logger: n.logger, Topology: n.topology.Load().Topology,
+			Logger: n.logger, Topology: initialTopology,
 		})
 		config.Audit = n.audit.AppendRecord
 	}

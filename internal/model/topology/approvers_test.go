@@ -8,9 +8,10 @@ import (
 
 func TestEachDifferenceHasItsOwnApprovers(t *testing.T) {
 	mapApprovers := func(previous, next *Signed) map[string][]string {
-		approvers, findApprovers := map[string][]string{}, next.NewApproverFinder(previous.Topology)
-		for _, difference := range ListDifferences(previous.Topology, next.Topology) {
-			approvers[difference.Field] = findApprovers(difference)
+		approvers := map[string][]string{}
+		changes, _ := next.ListChanges(previous.Topology, true)
+		for _, change := range changes {
+			approvers[change.Field] = change.Approvers
 		}
 		return approvers
 	}

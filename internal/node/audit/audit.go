@@ -49,7 +49,7 @@ type Config struct {
 	// MaxFileCount applies to the series of FileName, and MaxChangeFileCount to each other one.
 	MaxFileCount, MaxChangeFileCount int
 	Logger                           *slog.Logger
-	// Topology is the base of the first differences in a new directory.
+	// Topology is the base of the first differences in a new directory. Like the member's, it has no order for another group.
 	Topology *topology.Topology
 	// SpoolPath is the file in which release 9fe3d9d kept the changes that waited for Directory.
 	SpoolPath string
@@ -68,6 +68,9 @@ type Log struct {
 	fileSystem                 vfs.FS
 	logger                     *slog.Logger
 	writtenCount, droppedCount atomic.Uint64
+
+	// isCursorHeld is true if the running member holds the cursor's topology. It belongs to the goroutine that appends changes.
+	isCursorHeld bool
 
 	queueMutex   sync.Mutex
 	queue        []signRecord

@@ -56,16 +56,16 @@ func (l *Log) AppendRejoin(logIndex uint64) {
 	l.enqueueChanges([]changeLine{&skipLine{newHeader(eventSkipChanges, time.Now()), logIndex, causeRejoin}}, logIndex, nil)
 }
 
-// AppendTopology queues the differences from the last recorded topology without waiting for the audit disk.
+// AppendTopology queues what signed adds to the last recorded topology, without waiting for the audit disk.
 func (l *Log) AppendTopology(signed *topology.Signed) {
-	previous, next := l.getCursor(), signed.Topology
-	if next.Version < previous.topology.Version {
+	previous := l.getCursor()
+	changes, next := signed.ListChanges(previous.topology, l.isCursorHeld)
+	if l.isCursorHeld = next == signed.Topology; len(changes) == 0 && !l.isCursorHeld {
 		return
 	}
 	var lines []changeLine
-	findApprovers := signed.NewApproverFinder(previous.topology)
-	for _, difference := range topology.ListDifferences(previous.topology, next) {
-		lines = append(lines, &topologyLine{newHeader(eventChangeTopology, time.Now()), next.Version, previous.topology.Version, difference, findApprovers(difference)})
+	for _, change := range changes {
+		lines = append(lines, &topologyLine{newHeader(eventChangeTopology, time.Now()), change})
 	}
 	l.enqueueChanges(lines, previous.logIndex, next)
 }

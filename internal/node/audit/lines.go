@@ -131,11 +131,7 @@ func appendKeyLines(lines []changeLine, logIndex uint64, change groupstate.KeyCh
 
 type topologyLine struct {
 	header
-	TopologyVersion uint64 `json:"topology_version"`
-	// PreviousVersion shows whether the node has skipped versions.
-	PreviousVersion uint64 `json:"previous_topology_version"`
-	topology.Difference
-	Approvers []string `json:"approvers,omitempty"`
+	topology.Change
 }
 
 // The causes of a skipLine.

@@ -43,7 +43,7 @@ func (l *Log) loadSpool() {
 	for _, line := range spooled.Lines {
 		if line.Key != nil && line.Key.LogIndex > recorded.logIndex {
 			keyLines, logIndex = append(keyLines, line.Key), line.Key.LogIndex
-		} else if line.Topology != nil && line.Topology.TopologyVersion > recorded.topology.Version {
+		} else if line.Topology != nil && line.Topology.Change.Version > recorded.topology.Version {
 			topologyLines = append(topologyLines, line.Topology)
 		}
 	}

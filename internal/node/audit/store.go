@@ -48,6 +48,7 @@ func (l *Log) WrapStore(store kv.Store) (kv.Store, error) {
 	if err = cmp.Or(err, decodingErr); err != nil {
 		return nil, err
 	}
+	l.isCursorHeld = false
 	l.restoreBatches(stored)
 	l.loadSpool()
 	wrapper := &changeStore{Store: store, log: l}

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	eventSign, eventSkipChanges = "sign", "skip_changes"
+	eventSign, eventSkipChanges, eventChangeTopology = "sign", "skip_changes", "change_topology"
 	// An object waits for the lines of other signers for joinWindow, or until maxPendingCount later ones wait, which take about 30 MB.
 	joinWindow      = time.Minute
 	maxPendingCount = 50_000
@@ -77,8 +77,9 @@ func Run(ctx context.Context, directories []string, options Options, output io.W
 		return err
 	}
 	var segments []*series
+	orders := newOrderHistory(q)
 	for _, s := range all {
-		split, err := s.splitSegments(ctx)
+		split, err := s.splitSegments(ctx, func(text []byte) { orders.addLine(s.directory, text) })
 		if err != nil {
 			return err
 		}
@@ -88,7 +89,7 @@ func Run(ctx context.Context, directories []string, options Options, output io.W
 	for _, s := range segments {
 		tasks.Go(func() error { return s.readFiles(ctx, q) })
 	}
-	tasks.Go(func() error { return cmp.Or(q.mergeSeries(segments), writer.Flush()) })
+	tasks.Go(func() error { return cmp.Or(q.mergeSeries(append(segments, orders.buildSeries())), writer.Flush()) })
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
@@ -138,7 +139,8 @@ func (q *query) computeIdentity(l *line) (id identity) {
 
 func (q *query) addLine(l *line) {
 	id := q.computeIdentity(l)
-	if _, isRead := q.changes[id]; isRead {
+	// An orderHistory has joined the lines of orders, of which two can be equal.
+	if _, isRead := q.changes[id]; isRead && l.Event != eventChangeTopology {
 		return
 	}
 	joined := q.signatures[id]

@@ -37,12 +37,13 @@ func (c *segmentCounter) addLine(text []byte) int {
 	return c.index
 }
 
-// splitSegments returns one series per segment, of which s is the first.
-func (s *series) splitSegments(ctx context.Context) ([]*series, error) {
+// splitSegments returns one series per segment, of which s is the first. It also passes each line to visit.
+func (s *series) splitSegments(ctx context.Context, visit func(text []byte)) ([]*series, error) {
 	var counter segmentCounter
 	err := s.visitFiles(func(_ string, scanner *bufio.Scanner) error {
 		for ctx.Err() == nil && scanner.Scan() {
 			counter.addLine(scanner.Bytes())
+			visit(scanner.Bytes())
 		}
 		return cmp.Or(scanner.Err(), ctx.Err())
 	})

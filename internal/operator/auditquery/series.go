@@ -73,26 +73,55 @@ type series struct {
 	groupCount uint16
 }
 
+// walkFiles visits the files below directory, also through symbolic links. It skips the directories in visited, which ends a cycle.
+func (q *query) walkFiles(directory string, visited map[string]bool, visit func(path string)) error {
+	target, err := filepath.EvalSymlinks(directory)
+	if err == nil {
+		target, err = filepath.Abs(target)
+	}
+	if err != nil || visited[target] {
+		return err
+	}
+	visited[target] = true
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		path, isDirectory := filepath.Join(directory, entry.Name()), entry.IsDir()
+		if entry.Type() == fs.ModeSymlink {
+			info, err := os.Stat(path)
+			if err != nil {
+				q.reportGap(time.Time{}, time.Time{}, "the symbolic link %s is not read: %v", path, errors.Unwrap(err))
+				continue
+			}
+			isDirectory = info.IsDir()
+		}
+		if !isDirectory {
+			visit(path)
+		} else if err := q.walkFiles(path, visited, visit); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
 // findSeries searches each root at any depth, and reports the audit logs that it cannot read.
 func (q *query) findSeries(roots []string) (all []*series, err error) {
 	byName := map[string]*series{}
 	for _, root := range roots {
 		hasFile := false
-		// The separator makes WalkDir follow a root that is a symbolic link.
-		err := filepath.WalkDir(root+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() || !renamedFilePattern.MatchString(entry.Name()) {
-				return err
-			} else if !fileNamePattern.MatchString(entry.Name()) {
-				q.reportGap(time.Time{}, time.Time{}, "%s is not read; decompress it, and restore the name that the node gave it", path)
-				return nil
+		err := q.walkFiles(root, map[string]bool{}, func(path string) {
+			parts := fileNamePattern.FindStringSubmatch(filepath.Base(path))
+			if parts == nil {
+				if renamedFilePattern.MatchString(filepath.Base(path)) {
+					q.reportGap(time.Time{}, time.Time{}, "%s is not read; decompress it, and restore the name that the node gave it", path)
+				}
+				return
 			}
-			name := filepath.Join(filepath.Dir(path), fileNamePattern.FindStringSubmatch(entry.Name())[1])
+			name := filepath.Join(filepath.Dir(path), parts[1])
 			if byName[name] == nil {
 				byName[name] = &series{directory: filepath.Dir(path), hasSignLines: filepath.Base(name) == "audit", nodes: map[int]bool{}}
 				all = append(all, byName[name])
 			}
 			byName[name].paths, hasFile = append(byName[name].paths, path), true
-			return nil
 		})
 		if err != nil {
 			return nil, err
@@ -138,6 +167,13 @@ func (s *series) visitFiles(visit func(path string, scanner *bufio.Scanner) erro
 	return nil
 }
 
+func decodeLine(text []byte) (l line, isBlank, isWhole bool) {
+	// A power cut can leave NUL bytes, and an editor a byte order mark.
+	text = bytes.Trim(bytes.TrimPrefix(text, []byte("\ufeff")), "\x00 \t")
+	err := json.Unmarshal(text, &l)
+	return l, len(text) == 0, err == nil && l.Version >= 1 && !l.Time.IsZero() && l.Event != "" && l.Node >= 0
+}
+
 func (s *series) readLines(ctx context.Context, q *query, path string, scanner *bufio.Scanner) error {
 	var batch []line
 	sendBatch := func() {
@@ -152,18 +188,15 @@ func (s *series) readLines(ctx context.Context, q *query, path string, scanner *
 		if !isInSegment && s.segmentIndex > 0 {
 			continue
 		}
-		var next line
-		// A power cut can leave NUL bytes, and an editor a byte order mark.
-		text := bytes.Trim(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")), "\x00 \t")
-		switch err := json.Unmarshal(text, &next); {
-		case len(text) == 0:
+		switch next, isBlank, isWhole := decodeLine(scanner.Bytes()); {
+		case isBlank:
 		case next.Version > maxFormatVersion:
 			return fmt.Errorf("line %d has the format version %d, expected at most %d; use a later release", number, next.Version, maxFormatVersion)
-		case err != nil || next.Version < 1 || next.Time.IsZero() || next.Event == "" || next.Node < 0:
+		case !isWhole:
 			q.reportGap(time.Time{}, time.Time{}, "%s: line %d is not a whole line of an audit log", path, number)
 		default:
 			s.checkSequence(q, &next)
-			if isInSegment && next.Event != eventSkipChanges && (q.KeyID == "" || next.KeyID == q.KeyID) {
+			if isInSegment && next.Event != eventSkipChanges && next.Event != eventChangeTopology && (q.KeyID == "" || next.KeyID == q.KeyID) {
 				if batch = append(batch, next); len(batch) == batchSize {
 					sendBatch()
 				}
