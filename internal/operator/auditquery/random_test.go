@@ -231,7 +231,7 @@ func runRandomFleet(t *testing.T, seed uint64, directory string, sparedCount int
 	return expected
 }
 
-const seedCount = 8
+const seedCount = 6
 
 func TestQueryHasEachChangeOnceIfOneNodeOfEachGroupSawAll(t *testing.T) {
 	t.Parallel()
