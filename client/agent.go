@@ -45,7 +45,7 @@ func (a *Agent) CheckReady(ctx context.Context) error {
 
 // parseRequest returns a valid request that lacks only the credential's signature. It keeps the
 // caller's request ID and expiry, because an owner's signature covers them.
-func (a *Agent) parseRequest(operation auth.Operation, message apiwire.AuthorizedMessage) (*auth.Request, error) {
+func (a *Agent) parseRequest(ctx context.Context, operation auth.Operation, message apiwire.AuthorizedMessage) (*auth.Request, error) {
 	c := a.client
 	request, err := apiwire.DecodeUnsignedRequest(operation, message)
 	switch {
@@ -57,7 +57,7 @@ func (a *Agent) parseRequest(operation auth.Operation, message apiwire.Authorize
 	case len(request.OwnerSignature)+len(request.NewOwnerSignatures) > 0 && (request.RequestID == "" || request.ExpiresAtMS == 0):
 		err = apierror.New(apierror.InvalidArgument, "an owner's signature needs the request_id and expires_at_ms of the statement that it signs; BuildStatement returns both")
 	case operation == auth.CreateKey:
-		err = a.prepareCreation(request)
+		err = a.prepareCreation(ctx, request)
 	}
 	if err == nil {
 		err = cmp.Or(c.completeRequest(request, nil), request.Validate())
@@ -83,7 +83,7 @@ func isRefusalFinal(operation auth.Operation, message apiwire.AuthorizedMessage)
 
 // decodeRequest is parseRequest, and also makes sure that the client's topology has the key's group.
 func (a *Agent) decodeRequest(ctx context.Context, operation auth.Operation, message apiwire.AuthorizedMessage) (*auth.Request, error) {
-	request, err := a.parseRequest(operation, message)
+	request, err := a.parseRequest(ctx, operation, message)
 	if err == nil && !request.KeyID.IsZero() {
 		err = a.client.checkKeyGroup(ctx, request.KeyID)
 	}
@@ -91,10 +91,12 @@ func (a *Agent) decodeRequest(ctx context.Context, operation auth.Operation, mes
 }
 
 // GetIdentity implements dilmunv1connect.AgentServiceHandler.
-func (a *Agent) GetIdentity(context.Context, *dilmunv1.GetIdentityRequest) (*dilmunv1.GetIdentityResponse, error) {
+func (a *Agent) GetIdentity(ctx context.Context, _ *dilmunv1.GetIdentityRequest) (*dilmunv1.GetIdentityResponse, error) {
+	// Signing needs the identity, but no namespace. After an error, a creation names none, and so gets that error.
+	namespace, _ := a.client.ResolveNamespace(ctx)
 	current := a.client.topology.Load()
 	return &dilmunv1.GetIdentityResponse{
-		ClusterId: current.ClusterID, CredentialId: a.client.credentialID, GroupCount: uint32(len(current.Groups)), Namespace: a.client.GetNamespace(),
+		ClusterId: current.ClusterID, CredentialId: a.client.credentialID, GroupCount: uint32(len(current.Groups)), Namespace: namespace,
 	}, nil
 }
 
@@ -141,7 +143,7 @@ func (a *Agent) Sign(ctx context.Context, message *dilmunv1.SignRequest) (*dilmu
 // SignBatch implements dilmunv1connect.KeyServiceHandler.
 func (a *Agent) SignBatch(ctx context.Context, message *dilmunv1.SignBatchRequest) (*dilmunv1.SignBatchResponse, error) {
 	results, err := a.client.signRequests(ctx, len(message.GetRequests()), func(index int) (*auth.Request, error) {
-		return a.parseRequest(auth.Sign, message.GetRequests()[index])
+		return a.parseRequest(ctx, auth.Sign, message.GetRequests()[index])
 	})
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err

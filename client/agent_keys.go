@@ -15,7 +15,7 @@ import (
 
 // prepareCreation refuses the fields that the Client sets for each batch, and lets request pass validation with any count.
 // It sets the batch size of the statement that owners sign.
-func (a *Agent) prepareCreation(request *auth.Request) error {
+func (a *Agent) prepareCreation(ctx context.Context, request *auth.Request) (err error) {
 	switch {
 	case request.Count > a.maxCreateCount:
 		return apierror.New(apierror.InvalidArgument, "count is %d, expected 1 to %d through the agent", request.Count, a.maxCreateCount)
@@ -31,8 +31,9 @@ func (a *Agent) prepareCreation(request *auth.Request) error {
 	if request.Label != "" && request.RequestID == "" {
 		request.RequestID = auth.GeneratedIDPrefix + rand.Text()
 	}
-	request.BatchSize, request.Namespace = min(request.Count, auth.MaxCreateCount), cmp.Or(request.Namespace, a.client.GetNamespace())
-	return nil
+	request.BatchSize = min(request.Count, auth.MaxCreateCount)
+	request.Namespace, err = a.getClient(request.Namespace).ResolveNamespace(ctx)
+	return err
 }
 
 // getClient returns the client for the namespace in a message, which may be empty.

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ed25519"
 	"reflect"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // isAbsent also holds for an interface with a nil pointer or an empty slice, such as an unset ed25519.PrivateKey.
@@ -43,6 +45,9 @@ func validateConfiguration(profile *Profile, options Options) error {
 		return apierror.New(apierror.InvalidArgument, "Options.Timeout is %v, expected a positive duration, or 0 for the default", options.Timeout)
 	case options.Protocol > ProtocolJSON:
 		return apierror.New(apierror.InvalidArgument, "Options.Protocol is %d, expected ProtocolConnect, ProtocolGRPC or ProtocolJSON", options.Protocol)
+	}
+	if err := topology.ValidateNamespace(cmp.Or(profile.Namespace, topology.DefaultNamespace)); err != nil {
+		return apierror.New(apierror.InvalidArgument, "the profile's %v", err)
 	}
 	return nil
 }

@@ -97,6 +97,7 @@ type session struct {
 	adoptionMutex       sync.Mutex
 	reservationFailures reservationFailures
 	affinities          affinities
+	defaultNamespace    defaultNamespace
 	// lookupQueues maps a group to its *lookupQueue.
 	lookupQueues sync.Map
 }
@@ -149,20 +150,6 @@ func (c *Client) Close() {
 // tests, and shares its connections with c.
 func (c *Client) WithNode(node int) *Client {
 	return &Client{session: c.session, onlyNode: &node, namespace: c.namespace}
-}
-
-// WithNamespace returns a client that creates, imports, finds and lists keys in one namespace. It shares its connections with c. Without
-// it, those are in the credential's only namespace, or else in "default", and a list has all that the credential covers.
-func (c *Client) WithNamespace(name string) *Client {
-	return &Client{session: c.session, onlyNode: c.onlyNode, namespace: &name}
-}
-
-// GetNamespace returns the namespace of a request that names none, or "" for "default". An empty name in WithNamespace gives an invalid one, and not another's keys.
-func (c *Client) GetNamespace() string {
-	if c.namespace != nil {
-		return cmp.Or(*c.namespace, " ")
-	}
-	return c.topology.Load().FindCredential(c.credentialID).GetOnlyNamespace()
 }
 
 // deductTime returns the client for the remaining steps of a call whose current step began at start.

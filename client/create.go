@@ -84,8 +84,13 @@ func (c *Client) CreateKey(ctx context.Context, scheme Scheme, options CreateOpt
 
 // FindKey returns the confirmed record of the key that was created with a label, or CodeKeyNotFound. It needs the role read.
 func (c *Client) FindKey(ctx context.Context, scheme Scheme, label string) (*Key, error) {
-	lookup := &creation{client: c}
-	keys, err := lookup.fetchBatch(ctx, auth.Request{Operation: auth.CreateKey, Scheme: scheme, Count: 1, BatchSize: 1, Label: label, Namespace: c.GetNamespace(), FindOnly: true}, false)
+	start := time.Now()
+	namespace, err := c.ResolveNamespace(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lookup := &creation{client: c.deductTime(start)}
+	keys, err := lookup.fetchBatch(ctx, auth.Request{Operation: auth.CreateKey, Scheme: scheme, Count: 1, BatchSize: 1, Label: label, Namespace: namespace, FindOnly: true}, false)
 	if err != nil {
 		// A node may report the outcome of a change, but a lookup makes none.
 		if !apierror.IsRejected(err) {
@@ -115,10 +120,15 @@ func (c *Client) createKeys(ctx context.Context, scheme Scheme, count int, optio
 	if count < 1 || count > MaxCreateCount {
 		return nil, apierror.New(apierror.InvalidArgument, "count is %d, expected 1 to %d", count, MaxCreateCount)
 	}
+	namespace, err := c.ResolveNamespace(ctx)
+	if err != nil {
+		// Nothing has been sent.
+		return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
+	}
 	groupCount := c.GetGroupCount()
 	creation := &creation{client: c, addOwnerSignatures: addOwnerSignatures, firstHome: mathrand.N(groupCount), template: auth.Request{
 		Operation: auth.CreateKey, Scheme: scheme, Count: uint32(count), Owner: slices.Clone(options.Owner), OwnerType: options.OwnerType, RequestID: options.RequestID,
-		Label: options.Label, Namespace: c.GetNamespace(),
+		Label: options.Label, Namespace: namespace,
 	}}
 	if options.Group != nil {
 		if err := c.checkGroup(ctx, *options.Group); err != nil {

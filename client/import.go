@@ -130,6 +130,12 @@ func (c *Client) ImportKeys(ctx context.Context, imports []*Import, options Impo
 	if index := slices.IndexFunc(imports, func(i *Import) bool { return i == nil || i.secret == nil || i.secret.Scalar.GetCurve() == 0 }); index >= 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "imports[%d] is no result of ParseImport, or is erased", index)
 	}
+	if slices.ContainsFunc(imports, func(i *Import) bool { return i.namespace == "" }) {
+		if _, err := c.ResolveNamespace(ctx); err != nil {
+			// Nothing has been sent.
+			return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
+		}
+	}
 	if options.OnProgress == nil {
 		options.OnProgress = func(_ int, batch []ImportResult) { results = append(results, batch...) }
 	}

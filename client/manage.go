@@ -135,8 +135,11 @@ func (c *Client) ListKeys(ctx context.Context, options ListOptions) (*KeyPage, e
 	if err != nil {
 		return nil, err
 	}
+	buildRequest := func(count int) *auth.Request {
+		return &auth.Request{Operation: auth.ListKeys, Group: uint16(group), KeyID: after, Count: uint32(count), Namespace: c.getSelectedNamespace()}
+	}
 	if options.Group != nil {
-		return c.deductTime(start).fetchPage(ctx, &auth.Request{Operation: auth.ListKeys, Group: uint16(group), KeyID: after, Count: uint32(pageSize)})
+		return c.deductTime(start).fetchPage(ctx, buildRequest(pageSize))
 	}
 	// Each further group has a whole timeout, because a page may span any number of them.
 	page, groupClient := &KeyPage{}, c.deductTime(start)
@@ -145,8 +148,7 @@ func (c *Client) ListKeys(ctx context.Context, options ListOptions) (*KeyPage, e
 			page.NextPageToken = strconv.Itoa(group)
 			break
 		}
-		request := &auth.Request{Operation: auth.ListKeys, Group: uint16(group), KeyID: after, Count: uint32(pageSize - len(page.Keys)), Namespace: c.GetNamespace()}
-		groupPage, err := groupClient.listGroupKeys(ctx, request)
+		groupPage, err := groupClient.listGroupKeys(ctx, buildRequest(pageSize-len(page.Keys)))
 		if err != nil {
 			return nil, err
 		}

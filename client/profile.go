@@ -31,6 +31,9 @@ type Profile struct {
 	// CredentialKeyFile holds the credential's Ed25519 private key in PKCS #8,
 	// as "openssl genpkey -algorithm ed25519" writes it.
 	CredentialKeyFile string `json:"credential_key_file"`
+	// Namespace is that of each creation, import and lookup that names none. Without it,
+	// that is the credential's only namespace in the profile's topology, or else "default".
+	Namespace string `json:"namespace,omitempty"`
 
 	// CACertificate, TopologyDocument and CredentialKey replace the respective file, for a program that
 	// gets them from a secret manager.

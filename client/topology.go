@@ -47,6 +47,7 @@ func (c *Client) loadTopology(ctx context.Context, profile *Profile) (err error)
 	if err != nil {
 		return fmt.Errorf("topology_file in the profile: %w", err)
 	}
+	c.defaultNamespace.readProfile(profile, c.topology.Load())
 	// The nodes supply a damaged document again.
 	_ = c.replaceTopology(profile.LastTopology, nil)
 	if current := c.topology.Load(); current == nil {

@@ -109,8 +109,9 @@ func (e *Error) WithOutcome(outcome Outcome) *Error {
 	return marked
 }
 
-// IsRetryable reports whether the request may succeed later or on another node.
-func (e *Error) IsRetryable() bool { return e.Code.IsRetryable() || e.Outcome == OutcomeUnknown }
+// IsRetryable reports whether the request may succeed later or on another node. The outcome has no part
+// in that: a change with OutcomeUnknown and a missing role fails again, although an earlier copy may take effect.
+func (e *Error) IsRetryable() bool { return e.Code.IsRetryable() }
 
 // SetOutcome returns the Error in err's chain with the given outcome, or err if there is none.
 func SetOutcome(err error, outcome Outcome) error {

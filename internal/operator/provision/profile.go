@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -34,7 +35,7 @@ func saveTrustFiles(directory string, manifest *Manifest, signed *topology.Signe
 }
 
 // saveProfile writes a profile, and the public files that it names, into a directory.
-func (o *Operator) saveProfile(directory, credentialID, keyName string) error {
+func (o *Operator) saveProfile(directory, credentialID, keyName, namespace string) error {
 	if err := saveTrustFiles(directory, o.Manifest, o.Topology); err != nil {
 		return err
 	}
@@ -49,12 +50,13 @@ func (o *Operator) saveProfile(directory, credentialID, keyName string) error {
 		TopologyFile:      topologyName,
 		CredentialID:      credentialID,
 		CredentialKeyFile: keyName,
+		Namespace:         namespace,
 	}, publicMode)
 }
 
 // SaveProfile brings the operator's own profile up to date with the manifest, which must have a topology.
 func (o *Operator) SaveProfile() error {
-	return o.saveProfile(o.directory, AdminCredentialID, adminKeyName)
+	return o.saveProfile(o.directory, AdminCredentialID, adminKeyName, "")
 }
 
 // AddCredential authorizes a client and writes its profile into a new directory,
@@ -69,7 +71,12 @@ func (o *Operator) AddCredential(credential topology.Credential, directory strin
 		return fmt.Errorf("the credential ID is %q, expected 1 to %d printable ASCII characters without spaces", credential.ID, auth.MaxIdentifierLength)
 	}
 	if o.isRepeatedCredential(&credential, directory) {
-		return o.authorizeCredential(credential)
+		isPresent := o.Topology.FindCredential(credential.ID) != nil
+		if err = o.authorizeCredential(credential); isPresent || !mayTakeEffect(err) {
+			return err
+		}
+		// The credential has never been in effect, so it has no keys, and the earlier attempt may have had other namespaces.
+		return cmp.Or(updateProfileNamespace(directory, getDefaultNamespace(&credential)), err)
 	}
 	if o.Topology.FindCredential(credential.ID) != nil {
 		return fmt.Errorf("credential %q exists; choose another ID", credential.ID)
@@ -85,10 +92,33 @@ func (o *Operator) AddCredential(credential topology.Credential, directory strin
 	if err == nil {
 		err = o.authorizeCredential(credential)
 	}
-	if err != nil && !errors.Is(err, ErrNeedsApproval) && !errors.Is(err, ordering.ErrUncertified) {
+	if !mayTakeEffect(err) {
 		return errors.Join(err, os.RemoveAll(directory))
 	}
-	return cmp.Or(o.saveProfile(directory, credential.ID, credentialKeyName), err)
+	return cmp.Or(o.saveProfile(directory, credential.ID, credentialKeyName, getDefaultNamespace(&credential)), err)
+}
+
+// mayTakeEffect reports whether an order with the result err is in effect, or only waits for approvals or its certificate.
+func mayTakeEffect(err error) bool {
+	return err == nil || errors.Is(err, ErrNeedsApproval) || errors.Is(err, ordering.ErrUncertified)
+}
+
+func getDefaultNamespace(credential *topology.Credential) string {
+	return cmp.Or(credential.GetOnlyNamespace(), topology.DefaultNamespace)
+}
+
+// updateProfileNamespace does not use client.LoadProfile, which makes the file names absolute.
+func updateProfileNamespace(directory, namespace string) error {
+	text, err := inputfile.ReadText(GetProfilePath(directory), inputfile.MaxSize)
+	if err != nil {
+		return err
+	}
+	var profile client.Profile
+	if err := json.Unmarshal(text, &profile); err != nil {
+		return err
+	}
+	profile.Namespace = namespace
+	return writeJSON(GetProfilePath(directory), profile, publicMode)
 }
 
 // isRepeatedCredential reports whether directory was written for a credential of this cluster that is

@@ -29,6 +29,7 @@ type privateConfig struct {
 	Seeds             []client.Seed `json:"seeds"`
 	CredentialID      string        `json:"credential_id"`
 	CredentialSeed    []byte        `json:"credential_seed"`
+	Namespace         string        `json:"namespace"`
 }
 
 // ServeParent serves frames until input ends, which it does when the parent process dies. It touches no file.
@@ -75,6 +76,6 @@ func openPrivateClient(ctx context.Context, line []byte, onTopology func([]byte)
 	}
 	return client.New(ctx, &client.Profile{
 		CACertificate: config.CACertificate, OperatorPublicKey: config.OperatorPublicKey, TopologyDocument: config.Topology, LastTopology: config.LastTopology,
-		Seeds: config.Seeds, CredentialID: config.CredentialID, CredentialKey: ed25519.NewKeyFromSeed(config.CredentialSeed),
+		Seeds: config.Seeds, CredentialID: config.CredentialID, CredentialKey: ed25519.NewKeyFromSeed(config.CredentialSeed), Namespace: config.Namespace,
 	}, client.Options{Timeout: time.Duration(config.TimeoutMS) * time.Millisecond, OnTopology: onTopology})
 }

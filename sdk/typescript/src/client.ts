@@ -52,7 +52,7 @@ export interface CallOptions {
 }
 
 export interface NamespaceOptions extends CallOptions {
-  /** The default is the credential's only namespace, or else "default". A list has all that the credential covers. */
+  /** The default is the profile's namespace. A list has all that the credential covers. */
   namespace?: string;
 }
 

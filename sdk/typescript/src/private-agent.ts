@@ -84,6 +84,7 @@ export class PrivateAgent implements Connector {
       last_topology: this.#lastTopology,
       seeds,
       credential_id: credentialId,
+      namespace: this.#profile.namespace,
       credential_seed: Buffer.from(credentialKey.export({ format: "jwk" }).d!, "base64url").toString("base64"),
     };
     return `${JSON.stringify(config)}\n`;

@@ -2,7 +2,7 @@ import type { KeyObject } from "node:crypto";
 import { dirname, resolve } from "node:path";
 import { types } from "node:util";
 import { hex } from "@scure/base";
-import { checkType, describeName, readArray, readBytes, readObject, readString } from "./arguments.js";
+import { checkType, describeName, readArray, readBytes, readObject, readOptions, readString } from "./arguments.js";
 import { DilmunError, checkArgument, checkRange, describeValue, getErrorMessage } from "./errors.js";
 import { decodeCertificates, decodePrivateKey, decodeText, readBoundedFile } from "./files.js";
 
@@ -34,6 +34,11 @@ export interface Profile {
   credentialId: string;
   /** The credential's Ed25519 private key. */
   credentialKey: KeyObject;
+  /**
+   * The namespace of each creation, import and lookup that names none. Without it,
+   * that is the credential's only namespace in topologyDocument, or else "default".
+   */
+  namespace?: string;
 }
 
 /** Reads a JSON profile, and the files that it names relative to its directory. */
@@ -61,6 +66,7 @@ export async function loadProfile(path: string): Promise<Profile> {
       operatorPublicKey: hex.decode(getText("operator_public_key")),
       topologyDocument: file.topology_file ? await readNamedFile("topology_file", MAX_TOPOLOGY_SIZE) : undefined,
       seeds: file.seeds as Seed[] | undefined,
+      namespace: file.namespace === undefined ? undefined : getText("namespace"),
     };
   } catch (cause) {
     throw new DilmunError("invalid_argument", `cannot load ${step} of profile ${path}: ${getErrorMessage(cause)}`, {
@@ -100,7 +106,8 @@ export function readProfile(profile: Profile): Profile {
   checkArgument(document.length > 0 || seeds.length > 0, "the profile needs a topology or seeds");
   const topologyDocument = document.length > 0 ? Buffer.from(decodeText(document)) : undefined;
   const caCertificate = readCertificates(readContent("profile.caCertificate", profile.caCertificate));
-  return { caCertificate, credentialId, credentialKey, operatorPublicKey, topologyDocument, seeds };
+  const { namespace } = readOptions({ namespace: profile.namespace }, ["namespace"]);
+  return { caCertificate, credentialId, credentialKey, operatorPublicKey, topologyDocument, seeds, namespace };
 }
 
 /** Takes the content of a file as text or as bytes. */
