@@ -11,24 +11,25 @@ import (
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/server/agent"
 	"github.com/dilmun-keyvault/dilmun/internal/server/kms"
 )
 
 type agentCommand struct {
-	Socket      string        `required:"" env:"DILMUN_AGENT_SOCKET" placeholder:"PATH" help:"The Unix socket to create. Other users must not be able to write to its directory."`
-	SocketGroup string        `placeholder:"NAME|ID" help:"Let this group's members use the socket too, and with it the credential."`
-	Timeout     time.Duration `help:"Bounds a signature or a read, retries included (default: 1.75s)."`
-	// systemd sets STATE_DIRECTORY for a unit with StateDirectory=.
-	StateDirectory string `env:"STATE_DIRECTORY" placeholder:"DIR" help:"Where to keep the newest topology across restarts (default: the socket's directory)."`
-	AdminListen    string `placeholder:"HOST:PORT" help:"Serve /metrics, /healthz and /readyz on this TCP address too."`
-	KMSListen      string `name:"kms-listen" and:"kms" placeholder:"HOST:PORT" help:"Serve Sign, GetPublicKey and DescribeKey of AWS KMS on this loopback address."`
-	KMSCredentials string `name:"kms-credentials" and:"kms" placeholder:"FILE" help:"The access keys that --kms-listen accepts, as an AWS shared credentials file."`
+	Socket         string        `required:"" env:"DILMUN_AGENT_SOCKET" placeholder:"PATH" help:"The Unix socket to create. Other users must not be able to write to its directory."`
+	SocketGroup    string        `placeholder:"NAME|ID" help:"Let this group's members use the socket too, and with it the credential."`
+	Timeout        time.Duration `help:"Bounds a signature or a read, retries included (default: 1.75s)."`
+	StateDirectory string        `placeholder:"DIR" help:"Where to keep the newest topology across restarts (default: the first in $$STATE_DIRECTORY, or else the socket's directory)."`
+	AdminListen    string        `placeholder:"HOST:PORT" help:"Serve /metrics, /healthz and /readyz on this TCP address too."`
+	KMSListen      string        `name:"kms-listen" and:"kms" placeholder:"HOST:PORT" help:"Serve Sign, GetPublicKey and DescribeKey of AWS KMS on this loopback address."`
+	KMSCredentials string        `name:"kms-credentials" and:"kms" placeholder:"FILE" help:"The access keys that --kms-listen accepts, as an AWS shared credentials file."`
 }
 
 func (c *agentCommand) getGroupID() (int, error) {
@@ -47,7 +48,7 @@ func (c *agentCommand) getGroupID() (int, error) {
 }
 
 func (c *agentCommand) listenKMS() (*agent.KMSEndpoint, error) {
-	text, err := os.ReadFile(c.KMSCredentials)
+	text, err := inputfile.ReadText(c.KMSCredentials, inputfile.MaxSize)
 	if err != nil {
 		return nil, fmt.Errorf("--kms-credentials: %w", err)
 	}
@@ -92,7 +93,9 @@ func (c *agentCommand) Run(ctx context.Context, app *application, profile *clien
 		}
 		defer kmsEndpoint.Close()
 	}
-	stateDirectory := cmp.Or(c.StateDirectory, filepath.Dir(listener.Addr().String()))
+	// For a unit with StateDirectory=, systemd sets this variable to a list with colons.
+	unitDirectory, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
+	stateDirectory := cmp.Or(c.StateDirectory, unitDirectory, filepath.Dir(listener.Addr().String()))
 	opener, err := agent.NewOpener(ctx, func(ctx context.Context) (*client.Client, error) {
 		return agent.OpenClient(ctx, *profile, client.Options{Timeout: c.Timeout}, stateDirectory, slog.Default())
 	})

@@ -32,6 +32,8 @@ type recordingVault struct {
 	message     []byte
 }
 
+func (v *recordingVault) ResolveNamespace(context.Context) (string, error) { return "", nil }
+
 func (v *recordingVault) FindKey(_ context.Context, scheme client.Scheme, label string) (*client.Key, error) {
 	if scheme != v.keyID.Scheme || label != "wallet" {
 		return nil, apierror.New(apierror.KeyNotFound, "no key has the label %q", label)

@@ -24,6 +24,7 @@ const MaxRequestSize = 128 << 10
 
 // Vault is the part of client.Client that the handler uses.
 type Vault interface {
+	ResolveNamespace(ctx context.Context) (string, error)
 	FindKey(ctx context.Context, scheme client.Scheme, label string) (*client.Key, error)
 	GetKey(ctx context.Context, keyID string) (*client.Key, error)
 	Sign(ctx context.Context, keyID string, message []byte, options client.SignOptions) (*client.Signature, error)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
@@ -44,8 +45,13 @@ func (r *request) formatARN(keyID string) string {
 }
 
 // resolveKey accepts a key ID, alias/LABEL, alias/SCHEME/LABEL and their ARNs. A label without a scheme must have a key in exactly one of candidates.
-func (h *handler) resolveKey(ctx context.Context, name string, candidates []client.Scheme) (id keyid.ID, err error) {
+func (h *handler) resolveKey(ctx context.Context, r *request, candidates []client.Scheme) (id keyid.ID, err error) {
+	name := r.KeyID
 	if parts := strings.SplitN(name, ":", 6); parts[0] == "arn" && len(parts) == 6 {
+		// The agent has no account, so it takes any.
+		if parts[2] != "kms" || parts[3] != r.region {
+			return id, apierror.New(apierror.KeyNotFound, "the ARN has the service %.64q and the region %.64q, expected kms and the request's region %s", parts[2], parts[3], r.region)
+		}
 		name = strings.TrimPrefix(parts[5], "key/")
 	}
 	if label, isAlias := strings.CutPrefix(name, "alias/"); isAlias {
@@ -61,25 +67,41 @@ func (h *handler) resolveKey(ctx context.Context, name string, candidates []clie
 	return id, nil
 }
 
-func (h *handler) resolveLabel(ctx context.Context, label string, candidates []client.Scheme) (keyID string, err error) {
-	if prefix, rest, hasPrefix := strings.Cut(label, "/"); hasPrefix {
+// resolveLabel requires a key for exactly one reading of name, which is LABEL or SCHEME/LABEL. A label may itself start
+// with a scheme and a slash. Such a label can be created at any time, so the absence of a key is never cached.
+func (h *handler) resolveLabel(ctx context.Context, name string, candidates []client.Scheme) (keyID string, err error) {
+	// The namespace never changes, but the client may refuse it later. The cache must then give no key either.
+	if _, err := h.Vault.ResolveNamespace(ctx); err != nil {
+		return "", err
+	}
+	var readings []alias
+	if prefix, label, _ := strings.Cut(name, "/"); label != "" {
 		if scheme, err := client.ParseScheme(prefix); err == nil {
-			return h.findKeyID(ctx, alias{scheme, rest})
+			readings = append(readings, alias{scheme, label})
 		}
 	}
 	for _, scheme := range candidates {
-		switch found, err := h.findKeyID(ctx, alias{scheme, label}); {
+		if len(readings) == 0 || len(name) <= auth.MaxIdentifierLength {
+			readings = append(readings, alias{scheme, name})
+		}
+	}
+	var match alias
+	for _, reading := range readings {
+		switch found, err := h.findKeyID(ctx, reading); {
 		case apierror.GetCode(err) == apierror.KeyNotFound:
 		case err != nil:
 			return "", err
+		case keyID != "" && match.label == name:
+			return "", apierror.New(apierror.InvalidArgument, "label %[1]q has keys of two schemes; use alias/%[2]v/%[1]s or alias/%[3]v/%[1]s", name, client.ECDSA, client.Ed25519)
 		case keyID != "":
-			return "", apierror.New(apierror.InvalidArgument, "label %[1]q has keys of two schemes; use alias/%[2]v/%[1]s or alias/%[3]v/%[1]s", label, client.ECDSA, client.Ed25519)
+			return "", apierror.New(apierror.InvalidArgument, "alias/%s is ambiguous: it names the %v key with the label %q, and the %v key with the label %q; use a key ID, or an alias that names only one",
+				name, match.scheme, match.label, reading.scheme, reading.label)
 		default:
-			keyID = found
+			keyID, match = found, reading
 		}
 	}
 	if keyID == "" {
-		return "", apierror.New(apierror.KeyNotFound, "no key of the schemes %v has the label %q", candidates, label)
+		return "", apierror.New(apierror.KeyNotFound, "no key of the schemes %v has the alias %q", candidates, name)
 	}
 	return keyID, nil
 }
@@ -105,8 +127,8 @@ func (h *handler) findKeyID(ctx context.Context, name alias) (string, error) {
 }
 
 // fetchKey returns a confirmed record.
-func (h *handler) fetchKey(ctx context.Context, name string, candidates []client.Scheme) (*client.Key, error) {
-	id, err := h.resolveKey(ctx, name, candidates)
+func (h *handler) fetchKey(ctx context.Context, r *request) (*client.Key, error) {
+	id, err := h.resolveKey(ctx, r, schemes)
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +177,7 @@ func (h *handler) signMessage(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, err := h.resolveKey(ctx, r.KeyID, []client.Scheme{scheme})
+	id, err := h.resolveKey(ctx, r, []client.Scheme{scheme})
 	switch {
 	case err != nil:
 		return nil, err
@@ -165,6 +187,12 @@ func (h *handler) signMessage(ctx context.Context, r *request) (any, error) {
 		return nil, newException("UnsupportedOperationException", "DryRun is set, but only the signers can tell whether a request succeeds")
 	}
 	signature, err := h.Vault.Sign(ctx, id.String(), message, client.SignOptions{})
+	if apierror.GetCode(err) == apierror.KeyDisabled {
+		// KMS has another exception for a pending deletion, which only the record shows.
+		if key, _ := h.Vault.GetKey(ctx, id.String()); key != nil && key.IsConfirmed && key.State == client.KeyPendingDeletion {
+			err = checkEnabled(key)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -194,7 +222,7 @@ func encodePublicKey(key *client.Key) ([]byte, error) {
 }
 
 func (h *handler) getPublicKey(ctx context.Context, r *request) (any, error) {
-	key, err := h.fetchKey(ctx, r.KeyID, schemes)
+	key, err := h.fetchKey(ctx, r)
 	if err == nil {
 		err = checkEnabled(key)
 	}
@@ -208,7 +236,7 @@ func (h *handler) getPublicKey(ctx context.Context, r *request) (any, error) {
 }
 
 func (h *handler) describeKey(ctx context.Context, r *request) (any, error) {
-	key, err := h.fetchKey(ctx, r.KeyID, schemes)
+	key, err := h.fetchKey(ctx, r)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ const (
 
 var (
 	authorizationPattern = regexp.MustCompile(`^AWS4-HMAC-SHA256 Credential=([^/]+)/\d{8}/([\w-]{1,64})/([^/]+)/aws4_request, ?SignedHeaders=([^,]+), ?Signature=([0-9a-f]{64})$`)
+	spacesPattern        = regexp.MustCompile(`[ \t]+`)
 	requiredHeaders      = []string{"host", "x-amz-date", "x-amz-target"}
 )
 
@@ -33,7 +34,7 @@ type Credentials map[string]string
 
 // ParseCredentials returns the keys of all profiles in an AWS shared credentials file. No error quotes the file.
 func ParseCredentials(text []byte) (Credentials, error) {
-	file, err := ini.LoadSources(ini.LoadOptions{InsensitiveKeys: true, SpaceBeforeInlineComment: true}, text)
+	file, err := ini.LoadSources(ini.LoadOptions{InsensitiveKeys: true, SpaceBeforeInlineComment: true, IgnoreContinuation: true}, text)
 	if err != nil {
 		return nil, errors.New("expected an AWS shared credentials file, with lines [PROFILE] and NAME = VALUE")
 	}
@@ -84,6 +85,12 @@ func (c Credentials) verifyRequest(request *http.Request, body []byte, now time.
 		return "", newException("InvalidSignatureException", "Signature expired: %s is more than %v from the agent's clock %s", signingTime.Format(timeLayout), maxClockSkew, now.UTC().Format(timeLayout))
 	}
 	expected, bodyHash := request.Clone(request.Context()), sha256.Sum256(body)
+	// The canonical request has one space for each sequence of them, but the library only trims a value.
+	for _, values := range expected.Header {
+		for i, value := range values {
+			values[i] = spacesPattern.ReplaceAllString(value, " ")
+		}
+	}
 	err := sigv4.New(func(options *v4.SignerOptions) { options.HeaderRules = signedHeaders }).SignRequest(&sigv4.SignRequestInput{
 		Request: expected, PayloadHash: bodyHash[:], Credentials: credentials.Credentials{AccessKeyID: id, SecretAccessKey: c[id]}, Service: service, Region: region, Time: signingTime,
 	})
