@@ -71,9 +71,9 @@ func (strictJSONCodec) Unmarshal(data []byte, message any) error {
 var decodingErrorPattern = regexp.MustCompile(`unexpected EOF|\(line \d+:\d+\)(: (invalid value for \w+ field \w+|` +
 	`(unknown|duplicate) field( "[\w -]{1,31}")?|unexpected (token|character)|invalid (value|character|escape code|UTF-8)))?`)
 
-// findEmptyName refuses an empty request ID, and an empty or null label, namespace or owner, in or below any message that defines a key.
-// The decoded message cannot tell those from an omitted field, and would give a key that cannot be found again, or that has no owner.
-// getJSON returns the source of message, which is parsed again only if it defines a key.
+// findEmptyName refuses an empty or null namespace, and in or below any message that defines a key, such a label or owner and an empty request ID. The decoded
+// message cannot tell those from an omitted field, and would select another tenant's keys, or give a key that cannot be found again or has no owner.
+// getJSON returns the source of message, which is parsed again only if it lacks such a field.
 func findEmptyName(message protoreflect.Message, getJSON func() json.RawMessage, isInDefinition bool) error {
 	fields := message.Descriptor().Fields()
 	isInDefinition = isInDefinition || fields.ByName("label") != nil && fields.ByName("owner") != nil
@@ -88,8 +88,8 @@ func findEmptyName(message protoreflect.Message, getJSON func() json.RawMessage,
 		}
 		switch name := field.Name(); {
 		case field.Message() == nil:
-			if isInDefinition && (name == "request_id" && string(getValue()) == `""` ||
-				(name == "label" || name == "owner" || name == "namespace") && getValue() != nil && !message.Has(field)) {
+			isName := name == "namespace" || isInDefinition && (name == "label" || name == "owner")
+			if !message.Has(field) && (isName && getValue() != nil || isInDefinition && name == "request_id" && string(getValue()) == `""`) {
 				return fmt.Errorf("%s is empty; give it a value, or omit it", name)
 			}
 		case field.IsMap() || !message.Has(field):
