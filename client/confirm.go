@@ -29,10 +29,10 @@ type keySender func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *
 //
 // With the error it returns the unconfirmed keys of the highest epoch, if any.
 // The outcome of a change is unknown after any error but an attested rejection.
-func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, hasAlternative bool, send keySender) (keys []Key, err error) {
+func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, send keySender) (keys []Key, err error) {
 	statement := request.BuildStatement(c.topology.Load().ClusterID)
 	call := routing.Call[routing.Vote[keyReport]]{
-		Group: request.GetGroup(), HasAlternative: hasAlternative, IsSheddable: request.Operation == auth.CreateKey && request.GetRoute().Step == 0,
+		Group: request.GetGroup(), IsSheddable: request.Operation == auth.CreateKey && request.GetRoute().Step == 0,
 		NeedsOtherGroups: request.Operation == auth.CreateKey,
 		IsCostly:         request.Operation == auth.CreateKey && !request.FindOnly && (request.HasTwoNames() && c.GetGroupCount() > 1 || request.GetRoute().Step > 0),
 		Send: func(ctx context.Context, node *routing.Node) (routing.Vote[keyReport], error) {

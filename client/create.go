@@ -90,7 +90,7 @@ func (c *Client) FindKey(ctx context.Context, scheme Scheme, label string) (*Key
 		return nil, err
 	}
 	lookup := &creation{client: c.deductTime(start)}
-	keys, err := lookup.fetchBatch(ctx, auth.Request{Operation: auth.CreateKey, Scheme: scheme, Count: 1, BatchSize: 1, Label: label, Namespace: namespace, FindOnly: true}, false)
+	keys, err := lookup.fetchBatch(ctx, auth.Request{Operation: auth.CreateKey, Scheme: scheme, Count: 1, BatchSize: 1, Label: label, Namespace: namespace, FindOnly: true})
 	if err != nil {
 		// A node may report the outcome of a change, but a lookup makes none.
 		if !apierror.IsRejected(err) {
@@ -187,7 +187,7 @@ func (c *Client) createKeys(ctx context.Context, scheme Scheme, count int, optio
 func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32) ([]Key, error) {
 	request := c.template
 	request.BatchIndex, request.BatchSize, request.CredentialID = batchIndex, batchSize, c.client.credentialID
-	homes := []*uint16{nil}
+	var homes []uint16
 	if request.Label != "" {
 		request.RequestID = cmp.Or(request.RequestID, auth.GeneratedIDPrefix+rand.Text())
 	} else if request.RequestID == "" {
@@ -198,26 +198,26 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32
 	var retryDeadline time.Time
 	var knownSuccessCount int64
 	for {
+		var keys []Key
 		var err error
-		for i, home := range homes {
-			var keys []Key
-			request.HomeGroup = home
-			if keys, err = c.fetchBatch(ctx, request, i < len(homes)-1); err == nil {
-				c.successCount.Add(1)
-				return keys, nil
-			}
-			if i > 0 {
-				err = apierror.SetOutcome(err, apierror.OutcomeUnknown)
-			}
-			if apierror.GetCode(err) != apierror.NoQuorum {
-				break
-			}
+		// The home group is part of the batch's name. Any attempt may still take effect, so it never changes after the first.
+		if len(homes) > 0 && request.HomeGroup == nil {
+			request.HomeGroup, err = c.selectHomeGroup(ctx, homes)
+		}
+		if err == nil {
+			keys, err = c.fetchBatch(ctx, request)
+		}
+		if err == nil {
+			c.successCount.Add(1)
+			return keys, nil
 		}
 		if successCount := c.successCount.Load(); retryDeadline.IsZero() || successCount > knownSuccessCount {
 			retryDeadline, knownSuccessCount = time.Now().Add(batchRetryTimeout), successCount
 		}
 		code := apierror.GetCode(err)
-		mayRetry := code.IsRetryable() && knownSuccessCount > 0 || code == apierror.Overloaded && c.template.Count > batchSize
+		// A home that has answered its probes is as likely to return as one that has created a batch.
+		isBulk, hasProbedHome := c.template.Count > batchSize, len(homes) > 1 && request.HomeGroup != nil
+		mayRetry := code.IsRetryable() && knownSuccessCount > 0 || isBulk && (code == apierror.Overloaded || code == apierror.NoQuorum && hasProbedHome)
 		if !mayRetry || time.Now().After(retryDeadline) {
 			return nil, err
 		}
@@ -227,23 +227,39 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32
 	}
 }
 
-// listHomeGroups returns the groups that a batch without a request ID tries in turn. Nobody
+// selectHomeGroup returns the first of homes that shows a quorum. It sends no creation.
+func (c *creation) selectHomeGroup(ctx context.Context, homes []uint16) (_ *uint16, err error) {
+	if len(homes) == 1 {
+		return &homes[0], nil
+	}
+	for i, home := range homes {
+		if err = c.client.router.ProbeQuorum(ctx, home, c.client.getTimeout(), i < len(homes)-1); err == nil {
+			return &home, nil
+		}
+		if c.client.pollAfterError(err, home); !apierror.GetCode(err).IsRetryable() {
+			break
+		}
+	}
+	return nil, apierror.SetOutcome(err, apierror.OutcomeUnknown)
+}
+
+// listHomeGroups returns the candidates of a batch without a request ID. Nobody
 // repeats its generated ID, so any group can be its home, and none without a quorum delays it.
-func (c *creation) listHomeGroups(batchIndex int) []*uint16 {
+func (c *creation) listHomeGroups(batchIndex int) []uint16 {
 	if c.template.HasGroup {
-		return []*uint16{&c.template.Group}
+		return []uint16{c.template.Group}
 	}
 	groupCount := c.client.GetGroupCount()
-	homes := make([]*uint16, groupCount)
+	homes := make([]uint16, groupCount)
 	for i, group := range mathrand.Perm(groupCount) {
-		homes[i] = new(uint16(group))
+		homes[i] = uint16(group)
 	}
-	moveToFront := func(matches func(*uint16) bool) {
+	moveToFront := func(matches func(uint16) bool) {
 		index := max(slices.IndexFunc(homes, matches), 0)
 		homes[0], homes[index] = homes[index], homes[0]
 	}
-	moveToFront(func(home *uint16) bool { return int(*home) == (c.firstHome+batchIndex)%groupCount })
-	moveToFront(func(home *uint16) bool { return c.client.router.HasQuorum(*home) })
+	moveToFront(func(home uint16) bool { return int(home) == (c.firstHome+batchIndex)%groupCount })
+	moveToFront(c.client.router.HasQuorum)
 	return homes
 }
 
@@ -253,7 +269,7 @@ type groupReferral struct{ group uint16 }
 func (r groupReferral) Error() string { return fmt.Sprintf("the keys are in group %d", r.group) }
 
 // fetchBatch asks the home group, and then the group to which a member refers it.
-func (c *creation) fetchBatch(ctx context.Context, request auth.Request, hasAlternative bool) ([]Key, error) {
+func (c *creation) fetchBatch(ctx context.Context, request auth.Request) ([]Key, error) {
 	err := c.client.completeRequest(&request, nil)
 	if err == nil && c.addOwnerSignatures != nil && c.successCount.Load() == 0 {
 		err = c.addOwnerSignatures(&request)
@@ -266,7 +282,7 @@ func (c *creation) fetchBatch(ctx context.Context, request auth.Request, hasAlte
 	group := request.GetHomeGroup(c.client.topology.Load().Topology)
 	for step := range uint32(auth.MaxRouteStep) {
 		start := time.Now()
-		keys, err := c.fetchInTurn(ctx, request.WithRoute(auth.Route{Group: group, Step: step}), hasAlternative)
+		keys, err := c.fetchInTurn(ctx, request.WithRoute(auth.Route{Group: group, Step: step}))
 		referral, isReferred := errors.AsType[groupReferral](err)
 		if !isReferred {
 			return keys, err
@@ -278,12 +294,12 @@ func (c *creation) fetchBatch(ctx context.Context, request auth.Request, hasAlte
 	return nil, apierror.New(apierror.Unavailable, "the members disagree on the group of request ID %q", request.RequestID).WithOutcome(apierror.OutcomeUnknown)
 }
 
-func (c *creation) fetchFromGroup(ctx context.Context, request *auth.Request, hasAlternative bool) ([]Key, error) {
+func (c *creation) fetchFromGroup(ctx context.Context, request *auth.Request) ([]Key, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	message := apiwire.EncodeCreateKeys(request)
 	var hasKeys atomic.Bool
-	keys, err := c.client.fetchConfirmedKeys(ctx, request, hasAlternative, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
+	keys, err := c.client.fetchConfirmedKeys(ctx, request, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
 		response, err := node.Keys.CreateKeys(ctx, message)
 		if err != nil {
 			return nil, nil, err

@@ -61,14 +61,14 @@ func (q *lookupQueue) recordDuration(duration time.Duration) {
 }
 
 // fetchInTurn is fetchFromGroup, for which a lookup first waits in its group's queue.
-func (c *creation) fetchInTurn(ctx context.Context, request *auth.Request, hasAlternative bool) (keys []Key, err error) {
+func (c *creation) fetchInTurn(ctx context.Context, request *auth.Request) (keys []Key, err error) {
 	if !request.FindOnly {
-		return c.fetchFromGroup(ctx, request, hasAlternative)
+		return c.fetchFromGroup(ctx, request)
 	}
 	start, timeout := time.Now(), c.client.getTimeout()
 	queue, _ := c.client.lookupQueues.LoadOrStore(request.GetGroup(), newLookupQueue())
 	if !queue.(*lookupQueue).runLookup(ctx, timeout, func() {
-		keys, err = (&creation{client: c.client.deductTime(start)}).fetchFromGroup(ctx, request, hasAlternative)
+		keys, err = (&creation{client: c.client.deductTime(start)}).fetchFromGroup(ctx, request)
 	}) {
 		return nil, cmp.Or[error](ctx.Err(), c.client.router.ExplainTimeout(request.GetGroup(), timeout))
 	}

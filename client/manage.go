@@ -38,7 +38,7 @@ func (c *Client) readKey(ctx context.Context, request *auth.Request) (*Key, erro
 // fetchKey sends an authorized read or change of one key. Only a read has a result with its error: that of fetchConfirmedKeys.
 func (c *Client) fetchKey(ctx context.Context, request *auth.Request) (*Key, error) {
 	c.coverOwnerSignatures(request)
-	keys, err := c.fetchConfirmedKeys(ctx, request, false, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
+	keys, err := c.fetchConfirmedKeys(ctx, request, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
 		if request.Operation == auth.GetKey {
 			response, err := apiwire.SendGetKey(ctx, node.Keys, request)
 			return []*dilmunv1.Key{response.GetKey()}, response.GetAttestation(), err
