@@ -379,6 +379,7 @@ func (c *checker) checkErrors() {
 		documented, isDocumented := documentedErrors[e.Code]
 		c.require(ruleErrorCode, isDocumented && e.IsRetryable == (documented.isRetryable || e.Outcome == outcomeUnknown) && (e.Status == "" || e.Status == documented.status),
 			e, "code %s with status %q and retryable %t is not documented", e.Code, e.Status, e.IsRetryable)
+		c.require(ruleErrorCode, e.RetryableField == nil || *e.RetryableField == documented.isRetryable, e, "the field retryable contradicts code %s", e.Code)
 		if isChange(e.Op) {
 			saysUnknown := strings.Contains(e.Detail, unknownOutcomeText)
 			c.require(ruleErrorCode, e.Outcome == outcomeRejected && !saysUnknown || e.Outcome == outcomeUnknown && saysUnknown, e, "outcome %q is missing or contradicts the message", e.Outcome)

@@ -244,7 +244,8 @@ func postJSON(httpClient *http.Client, url string, body any, timeout time.Durati
 func (r jsonResponse) copyResult(e *event) {
 	if len(r.Details) > 0 {
 		e.Code, e.IsRetryable, e.Status, e.Detail = r.Details[0].Debug.Code, r.Details[0].Debug.Retryable, r.Code, r.Message
-		e.Outcome = r.Details[0].Debug.Outcome
+		e.Outcome, e.RetryableField = r.Details[0].Debug.Outcome, new(e.IsRetryable)
+		e.IsRetryable = e.IsRetryable || e.Outcome == outcomeUnknown
 		return
 	}
 	e.Keys, e.Signature, e.PublicKey, e.RecoveryID, e.Epoch, e.Signers = r.Keys, r.Signature, r.PublicKey, r.RecoveryID, r.Epoch, r.Signers

@@ -94,6 +94,9 @@ type event struct {
 	omitsRemoval bool           // a SetOwner has no remove_recovery_owner
 	ExpectedCode string         `json:"expected_code,omitempty"` // set if the request is invalid on purpose
 
+	// RetryableField is the field retryable of a JSON error. IsRetryable also holds for any change with an unknown outcome.
+	RetryableField *bool `json:"retryable_field,omitempty"`
+
 	Code        string      `json:"code,omitempty"`
 	Status      string      `json:"status,omitempty"`
 	IsRetryable bool        `json:"is_retryable,omitempty"`

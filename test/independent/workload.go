@@ -306,6 +306,7 @@ func (w *workload) changeKey(ctx context.Context, random *rand.Rand, key keyReco
 func copyRejectedRequest(rejected event, node int) event {
 	rejected.Route, rejected.Node, rejected.Label = routeJSON, node, probeRejectedCopy
 	rejected.Code, rejected.Status, rejected.Outcome, rejected.Detail, rejected.IsRetryable = "", "", "", "", false
+	rejected.RetryableField = nil
 	return rejected
 }
 

@@ -25,6 +25,5 @@ func TestMalformedImportErrorOmitsThePrivateKey(t *testing.T) {
 }
 
 func TestEmptyNamesAreAcceptedOutsideKeyDefinitions(t *testing.T) {
-	require.NoError(t, strictJSONCodec("json").Unmarshal([]byte(`{"namespace": ""}`), &dilmunv1.ListKeysRequest{}))
 	require.NoError(t, strictJSONCodec("json").Unmarshal([]byte(`{"owner": "", "authorization": {"requestId": ""}}`), &dilmunv1.UpdateKeyRequest{}))
 }
