@@ -174,10 +174,10 @@ func checkFixture(t *testing.T, path string) {
 	keys := fixture.Keys
 	c := createCluster(t, localcluster.Options{Directory: directory})
 
-	// Without peers, the lagging member reports its own disk.
+	// Without peers, the lagging member reports its own disk, as an unconfirmed record.
 	c.applyFault(history.ActionStart, laggingNode)
 	c.waitUntil(func() error {
-		record, err := c.sdk.WithNode(laggingNode).GetKey(c.ctx, keys[0].ID)
+		record, err := c.sdk.GetKey(c.ctx, keys[0].ID)
 		if err == nil {
 			require.LessOrEqual(t, record.Epoch+missedEpochCount, keys[0].Epoch)
 		}

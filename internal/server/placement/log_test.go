@@ -17,6 +17,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/requests"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -59,7 +60,8 @@ func (l *groupLog) proposeCommand(command *groupstate.Command) []error {
 
 type logBackend struct {
 	apiserver.Backend
-	log *groupLog
+	log  *groupLog
+	ring *keyring.Ring
 }
 
 func (b logBackend) GetStatus() member.Status {
@@ -96,6 +98,9 @@ func (b logBackend) Submit(_ context.Context, request *auth.Request) (member.Rep
 		view.SettledIndexes[i] = b.log.State.Index
 	}
 	tracker.Advance(view)
+	for _, key := range reply.Keys {
+		b.ring.SetKeys(b.log.State.GetShardKeys(key.ID.Shard))
+	}
 	return reply, reply.Err
 }
 
@@ -117,7 +122,7 @@ type logCluster struct {
 func startLogCluster(t *testing.T, changes ...func(*apiserver.Config)) *logCluster {
 	c := &logCluster{t: t, clients: map[string]*client.Client{}}
 	c.Cluster = apitest.StartCluster(t, logCount, func(config *apiserver.Config) {
-		config.Backend = logBackend{config.Backend, &c.logs[config.Node/seat.Count]}
+		config.Backend = logBackend{config.Backend, &c.logs[config.Node/seat.Count], config.Ring}
 		for _, change := range changes {
 			change(config)
 		}
