@@ -146,7 +146,7 @@ func (c *Client) Close() {
 
 // WithNode returns a client that sends its requests to one node only, without
 // failover. The node forwards those for another group. Its keys are that node's
-// own records, which no other member confirms. It is meant for diagnosis and
+// own records, which no other member confirms, but which need a quorum. It is meant for diagnosis and
 // tests, and shares its connections with c.
 func (c *Client) WithNode(node int) *Client {
 	return &Client{session: c.session, onlyNode: &node, namespace: c.namespace}

@@ -20,6 +20,9 @@ const (
 	// DirectHeader on a request asks the node not to forward it, because the
 	// sender fails over by itself.
 	DirectHeader = "Dilmun-Direct"
+	// ComparedHeader on a request means that the sender accepts a key record only if 4 members attest
+	// it. The node then returns its own at once, even if that lacks an acknowledged change.
+	ComparedHeader = "Dilmun-Compared"
 	// RepeatedHeader on a request means that another member counts its refusal in the metrics.
 	RepeatedHeader = "Dilmun-Repeated"
 	// TopologyVersionHeader on a response names the node's topology version.

@@ -91,6 +91,9 @@ func AllowForwarding(ctx context.Context) context.Context {
 	return context.WithValue(ctx, forwardingKey{}, true)
 }
 
+// comparedKey marks the context of an attempt whose answer counts only as a vote of a Tally.
+type comparedKey struct{}
+
 // httpClient uses the transport directly, so it follows no redirect.
 type httpClient struct{ node *Node }
 
@@ -101,6 +104,9 @@ func (c httpClient) Do(request *http.Request) (*http.Response, error) {
 	}
 	if request.Context().Value(forwardingKey{}) == nil {
 		request.Header.Set(apiwire.DirectHeader, "1")
+	}
+	if request.Context().Value(comparedKey{}) != nil {
+		request.Header.Set(apiwire.ComparedHeader, "1")
 	}
 	if retry.IsRepeated(request.Context()) {
 		request.Header.Set(apiwire.RepeatedHeader, "1")

@@ -137,7 +137,7 @@ func (t *Tally[Answer]) RequireAgreement(r *Router, call *Call[Vote[Answer]]) {
 	send := call.Send
 	call.settled = &settled
 	call.Send = func(ctx context.Context, node *Node) (Vote[Answer], error) {
-		vote, err := send(ctx, node)
+		vote, err := send(context.WithValue(ctx, comparedKey{}, true), node)
 		if err == nil {
 			vote.attestedBy, err = r.VerifyAttestation(ctx, node, vote.Digest, vote.Attestation)
 		}

@@ -19,7 +19,7 @@ func (s keyService) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeys
 }
 
 func (s *Server) serveCreateKeys(ctx context.Context, request *auth.Request) (*dilmunv1.CreateKeysResponse, error) {
-	response, err := s.placement.CreateKeys(ctx, request, isDirect(ctx))
+	response, err := s.placement.CreateKeys(context.WithValue(ctx, returnsRecordsKey{}, true), request, isDirect(ctx))
 	if err != nil {
 		return nil, s.attestRejection(ctx, request, err)
 	}

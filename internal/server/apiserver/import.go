@@ -76,7 +76,7 @@ func (s *Server) createImports(ctx context.Context, requests []*auth.Request) (*
 
 // createImport returns an error only if another attempt may give a result.
 func (s *Server) createImport(ctx context.Context, request *auth.Request) (*dilmunv1.CreateImportResult, error) {
-	response, err := s.placement.CreateKeys(ctx, request, true)
+	response, err := s.placement.CreateKeys(context.WithValue(ctx, returnsRecordsKey{}, true), request, true)
 	if err != nil && !apierror.IsRejected(err) && apiwire.DecodeError(err).Code.IsRetryable() {
 		return nil, err
 	}

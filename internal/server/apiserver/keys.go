@@ -84,6 +84,11 @@ func (s keyService) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest)
 }
 
 func (s *Server) serveGetKey(ctx context.Context, request *auth.Request) (*dilmunv1.GetKeyResponse, error) {
+	if needsCurrentRecords(ctx) {
+		if err := s.waitForAcknowledgedKeys(ctx); err != nil {
+			return nil, err
+		}
+	}
 	// A member that does not serve may have forgotten a change that it acknowledged.
 	mayAttest := s.config.Ring.IsServing()
 	key, err := s.findCoveredKey(ctx, request)
@@ -102,27 +107,8 @@ func (s keyService) ListKeys(ctx context.Context, message *dilmunv1.ListKeysRequ
 	return handleRequest(ctx, s.Server, auth.ListKeys, message, handler[dilmunv1.ListKeysResponse]{s.serveListKeys, apiwire.SendListKeys})
 }
 
-// waitForAcknowledgedKeys returns nil once the ring has every key that was acknowledged before request arrived.
-func (s *Server) waitForAcknowledgedKeys(ctx context.Context, request *auth.Request) error {
-	waitCtx := ctx
-	if !isDirect(ctx) {
-		// The rest of forwardTimeout is for another member.
-		var cancel context.CancelFunc
-		waitCtx, cancel = context.WithTimeout(ctx, attestTimeout)
-		defer cancel()
-	}
-	_, err := s.config.Backend.Submit(waitCtx, request)
-	if err != nil && waitCtx.Err() != nil {
-		return apierror.New(apierror.Unavailable, "this member did not confirm in time that its list of keys is complete")
-	}
-	return err
-}
-
 func (s *Server) serveListKeys(ctx context.Context, request *auth.Request) (*dilmunv1.ListKeysResponse, error) {
-	if !s.config.Ring.HasAllKeys() {
-		return nil, apierror.New(apierror.Unavailable, "this member is unproven or not serving, so its list of keys may be incomplete")
-	}
-	if err := s.waitForAcknowledgedKeys(ctx, request); err != nil {
+	if err := s.waitForAcknowledgedKeys(ctx); err != nil {
 		return nil, err
 	}
 	namespaces, err := s.listNamespaces(request)
@@ -178,6 +164,11 @@ func (s *Server) checkAddedPasskeys(ctx context.Context, request *auth.Request) 
 	if request.Owner.CheckPasskeys() == nil {
 		return nil
 	}
+	if needsCurrentRecords(ctx) {
+		if err := s.waitForAcknowledgedKeys(ctx); err != nil {
+			return err
+		}
+	}
 	key, err := s.findCoveredKey(ctx, request)
 	// Both owners are valid.
 	current, _ := auth.Owner(key.Owner).DecodeSet()
@@ -197,6 +188,9 @@ func (s *Server) serveUpdate(ctx context.Context, request *auth.Request) (*dilmu
 	reply, err := s.config.Backend.Submit(ctx, request)
 	if err != nil {
 		return nil, s.attestRejection(ctx, request, err)
+	}
+	if reply, err = s.reloadKeys(ctx, reply); err != nil {
+		return nil, err
 	}
 	keys := reply.Keys
 	if len(keys) != 1 {

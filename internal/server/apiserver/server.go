@@ -72,7 +72,7 @@ func New(config Config) *Server {
 	s.group, _ = topology.LocateNode(config.Node)
 	s.router = routing.NewRouter(routing.Config{Roots: config.Roots, Dialer: config.Dialer, GetTopology: config.Backend.GetTopology, AdoptTopology: config.Backend.AdoptTopology})
 	s.placement = placement.New(placement.Config{
-		Group: s.group, Backend: chargingBackend{config.Backend, s}, Router: s.router, IsServing: config.Ring.IsServing, Attest: s.attestDigest,
+		Group: s.group, Backend: reloadingBackend{chargingBackend{config.Backend, s}}, Router: s.router, IsServing: config.Ring.IsServing, Attest: s.attestDigest,
 		DataDirectory: config.DataDirectory, Logger: config.Logger,
 	})
 
