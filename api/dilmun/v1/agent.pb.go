@@ -63,7 +63,7 @@ type GetIdentityResponse struct {
 	CredentialId string                 `protobuf:"bytes,2,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
 	// The number of groups in the newest topology that the agent knows.
 	GroupCount uint32 `protobuf:"varint,3,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
-	// The namespace of a creation or lookup that names none; empty unless the credential has exactly one.
+	// The namespace of a creation or lookup that names none; empty for "default", and if the agent cannot determine it.
 	Namespace     string `protobuf:"bytes,4,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

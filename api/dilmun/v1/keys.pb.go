@@ -122,10 +122,10 @@ type ErrorDetail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A stable name, such as "key_not_found".
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
-	// Whether the same request may succeed later or on another node.
+	// Whether the same request may succeed later or on another node. It depends only on the code.
 	Retryable bool `protobuf:"varint,2,opt,name=retryable,proto3" json:"retryable,omitempty"`
 	// For a change, "rejected" if the signed request has not taken effect and never
-	// will, and otherwise "unknown", which is always retryable.
+	// will, and otherwise "unknown".
 	Outcome string `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The member's signature of a rejection by its group's log.
 	Attestation *Attestation `protobuf:"bytes,4,opt,name=attestation,proto3" json:"attestation,omitempty"`

@@ -49,7 +49,7 @@ export type GetIdentityResponse = Message<"dilmun.v1.GetIdentityResponse"> & {
   groupCount: number;
 
   /**
-   * The namespace of a creation or lookup that names none; empty unless the credential has exactly one.
+   * The namespace of a creation or lookup that names none; empty for "default", and if the agent cannot determine it.
    *
    * @generated from field: string namespace = 4;
    */

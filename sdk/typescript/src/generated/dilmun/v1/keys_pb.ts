@@ -86,7 +86,7 @@ export type ErrorDetail = Message<"dilmun.v1.ErrorDetail"> & {
   code: string;
 
   /**
-   * Whether the same request may succeed later or on another node.
+   * Whether the same request may succeed later or on another node. It depends only on the code.
    *
    * @generated from field: bool retryable = 2;
    */
@@ -94,7 +94,7 @@ export type ErrorDetail = Message<"dilmun.v1.ErrorDetail"> & {
 
   /**
    * For a change, "rejected" if the signed request has not taken effect and never
-   * will, and otherwise "unknown", which is always retryable.
+   * will, and otherwise "unknown".
    *
    * @generated from field: string outcome = 3;
    */

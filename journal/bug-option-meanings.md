@@ -1,0 +1,16 @@
+# Options had other meanings on some paths
+
+Model testers found each of these on real processes.
+
+| symptom | cause | fix | test that fails without it |
+| --- | --- | --- | --- |
+| A list of one group had every tenant's keys. | That branch built its own request. | One function builds both. A list never takes the default namespace, as through the agent. | `TestListOfOneGroupKeepsItsNamespace` |
+| `FindKey` and `ListKeys` took an empty JSON `namespace` for none. | Only messages that define a key were checked. | Every message is. | `TestEmptyNamespaceIsRefusedInEveryMessage` |
+| `alias/ed25519/alice` signed with the key of `alice`, although `ed25519/alice` was a label too. | A scheme prefix always won. | Exactly one reading must have a key. | `TestAliasThatNamesTwoKeysIsRefused` |
+| A missing role was `retryable`, except in TypeScript. | Go also counted an unknown outcome. | Only the code counts. | `TestDeniedCreationIsNotRetryable` |
+
+**Cost.** Each use of `alias/SCHEME/LABEL` looks up the label `SCHEME/LABEL`, which needs that label's home group and counts against the rate limit. A key ID or `alias/LABEL` signs without a lookup.
+Caching the absence would be wrong as soon as that label is created. Refusing such labels at their creation would break programs that never use KMS, and leave the existing ones.
+
+`TestEveryOptionHasOneMeaningOnEveryPath` sends one table of calls through the Go SDK, a node's JSON, the agent, the KMS endpoint, TypeScript and the command line.
+It names two refusals of a value that the other paths take as absent: an empty `--merkle-root`, and `timeoutMs: 0`. Neither selects another key.

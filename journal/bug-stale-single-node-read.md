@@ -1,0 +1,14 @@
+# A single node returned an older record
+
+It was a documented limit. A model tester counted 59 of 7,284 such reads under faults that lacked an acknowledged change.
+
+**Cause.** `GetKey`, a lookup and a repetition were answered from the member's own state, which may lag. Only lists and unused labels passed `requests.Barrier`.
+
+**Fix.** Every record passes that barrier, and is read afterwards. A change is submitted first, so the barrier delays no disabling. Signing never waits for it.
+A caller that compares 4 members' records skips it with `Dilmun-Compared`, because one of those 4 has each acknowledged change. So the SDKs pay nothing, and keep their unconfirmed record without a quorum.
+Skipping it for `Dilmun-Direct` would have needed no header, but users send that one and trust a single answer. A second model reviewed the design.
+
+**Cost.** A caller that asks one node waits for one more round trip within the group, and gets no record without a quorum or from an unproven member. These waits share the limit of the lookups:
+from 2,048 pending requests on, the answer is `overloaded`, also for a change that has taken effect. A change that is not yet acknowledged may still appear on one node before another.
+
+**Test.** `TestSingleNodeReturnsNoOlderRecord` fails without the fix.
