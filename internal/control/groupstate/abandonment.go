@@ -189,11 +189,15 @@ func (s *State) isSuspended(number uint32, index int) bool {
 	return s.Abandonment.Suspended[getDeletionKey(number, index)]
 }
 
-// ListCancelledKeys returns up to maxCount of the keys in Abandonment.Cancelled.
+// ListCancelledKeys returns up to maxCount of the keys in Abandonment.Cancelled. It omits a deleted one: the
+// share claims can show that the lost branch had completed the deletion.
 func (s *State) ListCancelledKeys(maxCount int) (keys []keyring.Key) {
-	for _, key := range s.Abandonment.Cancelled[:min(maxCount, len(s.Abandonment.Cancelled))] {
-		number, index := splitDeletionKey(key)
-		keys = append(keys, s.GetShardKeys(number).GetKey(index))
+	for _, key := range s.Abandonment.Cancelled {
+		if number, index := splitDeletionKey(key); len(keys) == maxCount {
+			break
+		} else if s.Shards[number].Slots.Get(index).State != keyring.KeyDeleted {
+			keys = append(keys, s.GetShardKeys(number).GetKey(index))
+		}
 	}
 	return keys
 }

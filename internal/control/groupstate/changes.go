@@ -8,14 +8,16 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 
-// KeyChange is a request that took effect, or a deletion or recovery that became final.
+// KeyChange is a request that took effect, a deletion or recovery that became final, or a restore.
 type KeyChange struct {
-	// Request is nil for a deletion or recovery that became final.
+	// Request is nil unless a request has made the change.
 	Request *auth.Request
 	// IsRecovery tells a completed recovery from a deletion.
 	IsRecovery bool
 	// IsCancelled says that the deletion or recovery has ended without effect, because a log was lost.
 	IsCancelled bool
+	// IsRestored says that an order has added the keys of a lost branch, or names of them.
+	IsRestored bool
 	// Keys holds the records after the change.
 	Keys []keyring.Key
 }

@@ -250,6 +250,20 @@ func (s *State) restoreKeys(order *topology.KeyRestore) {
 			name.Placement.Outcome.Index, name.Placement.Outcome.Slots = s.Index, plan.listSlots(item)
 			s.SetPlacement(name.Key, &name.Placement)
 		}
+		s.recordRestore(item, plan)
+	}
+}
+
+// recordRestore adds to Effects.KeyChanges each record that plan has added or named.
+func (s *State) recordRestore(item *RestoreItem, plan *restorePlan) {
+	change := KeyChange{IsRestored: true}
+	for i, index := range plan.indexes {
+		if _, isAdded := slices.BinarySearch(plan.addedRecords, i); isAdded || len(plan.addedNames) > 0 && index != notFound {
+			change.Keys = append(change.Keys, s.GetShardKeys(item.Records[i].Shard).GetKey(index))
+		}
+	}
+	if len(change.Keys) > 0 {
+		s.effects.KeyChanges = append(s.effects.KeyChanges, change)
 	}
 }
 

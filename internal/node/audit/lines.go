@@ -22,6 +22,7 @@ const (
 	eventCompleteRecovery = "complete_recovery"
 	eventAbortDeletion    = "abort_deletion"
 	eventAbortRecovery    = "abort_recovery"
+	eventRestoreKey       = "restore_key"
 	eventChangeTopology   = "change_topology"
 	eventSkipChanges      = "skip_changes"
 )
@@ -114,6 +115,8 @@ func appendKeyLines(lines []changeLine, logIndex uint64, change groupstate.KeyCh
 		if request.Operation == auth.CreateKey {
 			line.Label, line.Namespace, line.IsImported = request.Label, request.Namespace, request.Import != nil
 		}
+	} else if change.IsRestored {
+		line.Event = eventRestoreKey
 	} else if change.IsCancelled && change.IsRecovery {
 		line.Event = eventAbortRecovery
 	} else if change.IsCancelled {
