@@ -26,7 +26,7 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - Recorded loads on overloaded cores had 239 refusals with 4 intact members, and 200 late answers, among 425,000 requests. Nobody traced them.
   Later loads within the cores' capacity had 3 among 106,000, from a [replaced seat](bug-replaced-machine-signs.md).
 - With round trips of 110 ms and 2 to 5% of packets lost between members, about 20% of sparse ECDSA requests got `overloaded`, in two runs without a control.
-- By reading, `socket-agent.ts` discards the bytes that arrive with the upgrade's answer, and `import-keys` writes no audit line for each key.
+- By reading, `socket-agent.ts` discards the bytes that arrive with the upgrade's answer.
 - By reading, a firewall that passes HTTP and drops all direct handshakes without closing them makes all 7 members count as down, so the Go SDK asks none to sign.
 - The only member with all links did not become leader at a round trip of 700 ms, so its peer with one link stayed `member_omitted`. A follower with 35% packet loss caused 1 to 3 elections in 100 s.
 - One member at a round trip of 3 s coincided with continual changes of the leader.
@@ -56,7 +56,6 @@ A model's review found these by reading:
 - A restarted member without its 3 answers can show `current` while it does not sign. It then waits for "a quorum".
 - A burst beside a steady load of 80% is still shed. One corrupt near member can end every hold of an epoch switch.
 - One credential can take all spare tickets, and idle clients' nonces can keep `issuedCount` above its limit.
-- A restart drops the spooled audit lines of seat orders, and only their net effect is recorded.
 - An aborted response that is still being encoded after 2 s closes a shared connection.
 - A Go SDK whose credential had just been revoked got `no_quorum` for `unauthenticated` beside 3 paused members, once. Each member's wait for a newer topology and each failover take 300 ms, probably in sequence.
 - A call with a timeout below 450 ms can report a silent group as `overloaded`, because its probes start after 300 ms.

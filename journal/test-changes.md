@@ -907,3 +907,10 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | cb437968 | Five helpers of the topology's tests take a `testing.TB`, for the new fuzz targets. | No assertion changed. |
 | 1c0d73c5 | The test of an expired certificate waits for the expiry before it reads the readiness. | A busy node can be unready earlier for another cause. The same assertions follow. A second model checked it. |
 | 36f5d61c | An expected failure names its known issue by its new title. | No assertion changed. A second model checked it. |
+
+## Since 82e9f125
+
+| commit | change | verdict |
+| --- | --- | --- |
+| eae339fb | `TestHealthyNodeExportsEverySeriesOfTheAlertRules` requires of the right side of a join only the labels of `group_left`, which the left side then need not have. | The joins were separate records before, with the same requirements. |
+| fc0300d5 | `TestEachDifferenceHasItsOwnApprovers` reads the approvers from `ListChanges`. | No assertion changed. |

@@ -35,11 +35,18 @@ func (n *node) isReady(status member.Status) bool {
 
 func (n *node) reportReadiness(w http.ResponseWriter, _ *http.Request) {
 	status := n.getStatus()
-	if !n.isReady(status) || n.identity.CheckCertificate() != nil {
+	isHeld, certificateErr := n.topology.Load().Groups[n.group].IsSigningHeld, n.identity.CheckCertificate()
+	if !n.isReady(status) || isHeld || certificateErr != nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
 	fmt.Fprintln(w, status.Seats[n.seat].State)
 	if status.WaitingFor != "" {
 		fmt.Fprintln(w, "waiting for", status.WaitingFor)
+	}
+	if isHeld {
+		fmt.Fprintln(w, "signing is held until `dilmun fleet resume-signing`")
+	}
+	if certificateErr != nil {
+		fmt.Fprintln(w, "invalid certificate:", certificateErr)
 	}
 }

@@ -21,6 +21,8 @@ var groupConditions = []struct {
 }{
 	{banner{"no-quorum", severityCritical, "No quorum in %s. The keys there cannot sign."},
 		func(g groupView) bool { return g.GetQuorumMargin() < 0 }},
+	{banner{"signing-held", severityCritical, "Signing is held in %s. The keys there cannot sign until `dilmun fleet resume-signing`."},
+		func(g groupView) bool { return g.IsSigningHeld }},
 	{banner{"refusals", severitySerious, "Signing requests were refused in %s in the last minute."},
 		func(g groupView) bool { return g.IsRefusing() }},
 	{banner{"no-margin", severitySerious, "Margin 0 in %s. One more failure stops signing there."},

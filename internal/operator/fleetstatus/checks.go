@@ -62,6 +62,8 @@ func (r *Report) CheckReady() error {
 	for _, group := range r.Groups {
 		if group.Leader < 0 {
 			return fmt.Errorf("group %d has no leader", group.Group)
+		} else if group.IsSigningHeld {
+			return fmt.Errorf("group %d was recovered from its snapshots, and signs nothing until `dilmun fleet resume-signing`", group.Group)
 		}
 	}
 	return r.CheckSpareKeys(1)

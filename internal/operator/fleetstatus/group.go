@@ -15,6 +15,8 @@ const (
 	maxMemberRefusalCount = 60
 	// maxPeriodDifference is the spread of client.NodeStatus.RecentPeriod among members that have not restarted, with some slack.
 	maxPeriodDifference = 7 * time.Second
+	// minFullPeriod is the shortest RecentPeriod of a process that has run for a minute.
+	minFullPeriod = 55 * time.Second
 )
 
 // Group is the state of a group. Its key counts and share age are the fourth best among its members with shards.
@@ -40,6 +42,8 @@ type Group struct {
 	SpareSecp256k1Keys int `json:"spare_secp256k1_keys"`
 	// IsFull is true if 4 members say that the group generates no further keys.
 	IsFull bool `json:"is_full,omitempty"`
+	// IsSigningHeld is true if members report the hold, and fewer than 4 current ones do not.
+	IsSigningHeld bool `json:"signing_held,omitempty"`
 	// OldestShareAgeSeconds is the time since the refresh of the shard that was refreshed longest ago.
 	OldestShareAgeSeconds float64 `json:"oldest_share_age_s"`
 
@@ -103,8 +107,15 @@ func isHidden(member client.NodeStatus, members []client.NodeStatus) bool {
 	})
 }
 
+// coversLastMinute reports whether a member's process has run for a minute, or since before its group had a key. The first release reports no period.
+func coversLastMinute(member client.NodeStatus) bool {
+	hasSeenEachKey := member.ShardCount > 0 && member.Counters.GeneratedKeys >= uint64(member.KeyCount+member.SpareEd25519Keys+member.SpareSecp256k1Keys)
+	return member.RecentPeriod >= minFullPeriod || member.RecentPeriod == 0 || hasSeenEachKey
+}
+
+// hasAllResults needs members that cover the last minute, because only they show that another does not.
 func hasAllResults(members, answers []client.NodeStatus) bool {
-	return len(answers) > 0 && !slices.ContainsFunc(members, func(member client.NodeStatus) bool {
+	return isReportedByPeers(answers, coversLastMinute) && !slices.ContainsFunc(members, func(member client.NodeStatus) bool {
 		return isReportedByPeers(answers, func(peer client.NodeStatus) bool {
 			if member.Err != nil {
 				return slices.Contains(peer.RecentPeers, member.Node)
@@ -155,5 +166,11 @@ func summarizeGroup(members []client.NodeStatus) Group {
 	group.ShardCount, group.LostShardCount, group.KeyCount = seat.SelectQuorumHighest(shardCounts), seat.SelectQuorumHighest(lostShardCounts), seat.SelectQuorumHighest(keyCounts)
 	group.SpareEd25519Keys, group.SpareSecp256k1Keys = seat.SelectQuorumHighest(spareEd25519Counts), seat.SelectQuorumHighest(spareSecp256k1Counts)
 	group.OldestShareAgeSeconds, group.IsFull = seat.SelectQuorumLowest(shareAges).Seconds(), fullCount >= seat.Threshold
+	group.IsSigningHeld = slices.ContainsFunc(answers, reportsSigningHold) &&
+		countMembers(answers, func(member client.NodeStatus) bool { return member.State == client.NodeCurrent && !reportsSigningHold(member) }) < seat.Threshold
 	return group
+}
+
+func reportsSigningHold(member client.NodeStatus) bool {
+	return slices.ContainsFunc(member.Alerts, func(alert client.Alert) bool { return alert.Name == "signing_held" })
 }
