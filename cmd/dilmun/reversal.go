@@ -58,7 +58,9 @@ func (s *operatorSession) checkReversal(ctx context.Context, node int) error {
 	hasAnswer := false
 	err := fleetstatus.WaitUntil(ctx, s.sdk, replaceAnswerTimeout, func(report *fleetstatus.Report) error {
 		hasAnswer = slices.ContainsFunc(report.Nodes[node-node%seat.Count:][:seat.Count], func(member fleetstatus.Node) bool { return member.IsReachable })
-		if report.Nodes[node].State == client.NodeCurrent {
+		if report.Groups[node/seat.Count].LostShardCount > 0 && report.NeedsFormerMachine(node) {
+			return errors.New("a former machine may hold a shard that is declared lost")
+		} else if report.Nodes[node].State == client.NodeCurrent {
 			return nil
 		}
 		return report.CheckReplace(node, false)

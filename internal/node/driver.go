@@ -44,6 +44,7 @@ type controlPlane interface {
 	GetState() (*groupstate.State, error)
 	ProposeCommand(*groupstate.Command)
 	GetStatus() member.Status
+	CheckShardHolders() (lostShards []uint32, areOthersHeld bool)
 	AdoptSignedTopology(*topology.Signed) error
 	ProposeCandidate(*topology.Signed)
 	ProposeGroupStart(group uint16)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
@@ -14,17 +15,22 @@ func LocateFormerMachine(keystoreDirectory, dataDirectory, clusterID string, num
 	return nodestore.FormerMachine{KeystoreDirectory: keystoreDirectory, DataDirectory: dataDirectory, Identity: computeShardIdentity(clusterID, number)}
 }
 
-// eraseFormerKeystores completes the erasures that `node install` has postponed, once this node holds every share of their seat.
+// eraseFormerKeystores completes the erasures that `node install` has postponed, for each shard that this node and 3 peers hold.
+// It continues while a shard is declared lost, because the former machine may have its fourth share.
 func (n *node) eraseFormerKeystores(ctx context.Context) {
+	var keptShards []uint32
 	// It fails only when ctx ends.
 	_ = wait.Until(ctx, watchInterval, func() (bool, error) {
 		isDone, _ := callControlPlane(ctx, n.driver, func(plane controlPlane, finish func(bool, error)) {
 			state, err := plane.GetState()
-			isReady := err == nil && n.isReady(plane.GetStatus())
-			if isReady {
-				n.files.EraseFormerKeystores(state.Roster.Serials[n.seat], countReplacedShards(state, n.seat))
+			lostShards, areOthersHeld := plane.CheckShardHolders()
+			if err != nil || !areOthersHeld || keptShards != nil && slices.Equal(lostShards, keptShards) {
+				finish(false, nil)
+				return
 			}
-			finish(isReady, nil)
+			n.files.EraseFormerKeystores(state.Roster.Serials[n.seat], countReplacedShards(state, n.seat), lostShards...)
+			keptShards = lostShards
+			finish(lostShards == nil, nil)
 		})
 		return isDone, nil
 	})

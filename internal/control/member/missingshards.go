@@ -33,6 +33,34 @@ func (m *Member) hasAllShards(index seat.Index) bool {
 	return !slices.ContainsFunc(missing, func(number uint32) bool { return !m.state.IsShardLost(number) })
 }
 
+// listLostShards returns the shards that are declared lost, or nil.
+func (m *Member) listLostShards() (shards []uint32) {
+	if m.state.GetShardOverview().LostCount == 0 {
+		return nil
+	}
+	for number := range uint32(len(m.state.Shards)) {
+		if m.state.IsShardLost(number) {
+			shards = append(shards, number)
+		}
+	}
+	return shards
+}
+
+// CheckShardHolders returns the shards that are declared lost, and reports whether this member and 3 peers hold each other shard.
+// StateCurrent is no such evidence, because it ignores the lost shards.
+func (m *Member) CheckShardHolders() (lostShards []uint32, areOthersHeld bool) {
+	if !m.isConfirmed() || m.store.HasFailed() || m.getOwnStatus().State != StateCurrent {
+		return nil, false
+	}
+	remaining := m.getRemainingSeats()
+	for number := range uint32(len(m.state.Shards)) {
+		if !m.state.IsShardLost(number) && (!m.shareStore.IsCurrent(number) || m.filterHolders(remaining, number).GetSize() < seat.Threshold) {
+			return nil, false
+		}
+	}
+	return m.listLostShards(), true
+}
+
 // listUnrepairableShards returns up to maxListedShardCount of the needed shards that too few reachable peers hold.
 func (m *Member) listUnrepairableShards() (shards []uint32) {
 	intact := m.authority.getIntactPeers()

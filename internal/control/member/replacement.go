@@ -77,9 +77,15 @@ func (m *Member) findNeededFormerMachines() (seats seat.Set) {
 		m.peers.getWithLog().Filter(func(i seat.Index) bool { return m.peers.rows[i].State == StateCurrent }).GetSize() < seat.Threshold {
 		seats = seats.With(own)
 	}
-	for _, number := range m.listUnrepairableShards() {
+	return seats | m.findFormerHolders(m.listUnrepairableShards())
+}
+
+// findFormerHolders returns the seats that lack one of the shards, and whose former machine may hold it.
+func (m *Member) findFormerHolders(shards []uint32) (seats seat.Set) {
+	intact := m.authority.getIntactPeers().With(m.config.Seat)
+	for _, number := range shards {
 		shard := m.state.Shards[number]
-		seats |= (seat.Full &^ m.filterHolders(m.authority.getIntactPeers(), number)).Filter(func(i seat.Index) bool {
+		seats |= (seat.Full &^ m.filterHolders(intact, number)).Filter(func(i seat.Index) bool {
 			// A refresh after the replacement has made the former machine's share obsolete.
 			return m.state.Roster.Serials[i] > 0 && shard.ReplacedEpochs[i] == shard.Epoch
 		})

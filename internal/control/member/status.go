@@ -57,6 +57,7 @@ func (m *Member) buildStatus() Status {
 	status.KeyCount, status.IsFull, status.NameLimitRatio = m.state.GetShardOverview().KeyCount, m.state.IsFull(), m.state.GetNameLimitRatio()
 	status.SpareEd25519Keys, status.SpareSecp256k1Keys = m.state.CountFreeSlots(curve.Ed25519), m.state.CountFreeSlots(curve.Secp256k1)
 	status.Recovery.LostShardCount = m.state.GetShardOverview().LostCount
+	remedy.FormerMachines |= m.findFormerHolders(m.listLostShards())
 	status.StalledPeers = m.getStalledPeers()
 	status.Counters.AppliedEpochs += m.shareStore.AppliedEpochs
 	return status

@@ -247,7 +247,7 @@ func (m *Member) SyncTopology() (topology.Receipt, error) {
 		receipt.GroupKey = groupKey.PublicKey
 	}
 	if m.isConfirmed() && m.getRefusal() == "" {
-		receipt.IsProven, receipt.IsCurrent, receipt.GroupStarts = true, m.getOwnStatus().State == StateCurrent, m.state.GetGroupStarts()
+		receipt.IsProven, receipt.IsCurrent, receipt.GroupStarts = true, m.getOwnStatus().State == StateCurrent && !m.shareStore.HasMissing(), m.state.GetGroupStarts()
 		receipt.LacksGroupKeyShare = receipt.GroupKey != [32]byte{} && m.useGroupKeyShare(func([]byte) error { return nil }) != nil
 		if logged := m.state.GetLoggedTopology(); logged != nil {
 			admitted := m.getLoggable().admitted

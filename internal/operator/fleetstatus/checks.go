@@ -79,8 +79,8 @@ func (r *Report) CheckSpareKeys(minCount int) error {
 	return nil
 }
 
-// CheckReplace returns an error unless enough other members hold every share to
-// repair the node's successor. node must be in the report.
+// CheckReplace returns an error unless enough other members hold every shard that is
+// not declared lost, to repair the node's successor. node must be in the report.
 //
 // A member that is catching up may also lack shares, which its state does not
 // show. With countsCatchingUp, the result only tells whether waiting can help.
@@ -89,4 +89,10 @@ func (r *Report) CheckReplace(node int, countsCatchingUp bool, alsoReplaced ...i
 		return !slices.Contains(alsoReplaced, other.Node) &&
 			(isCurrent(other) || other.State == client.NodeUnproven && other.PendingUpdates == 0 || countsCatchingUp && other.State == client.NodeCatchingUp)
 	})
+}
+
+// NeedsFormerMachine reports whether a member names a former machine of node as a holder of something that the group lacks.
+// That can hold while all members are current, because their state ignores the shards that are declared lost.
+func (r *Report) NeedsFormerMachine(node int) bool {
+	return slices.ContainsFunc(r.ListMembers(r.Nodes[node].Group), func(member Node) bool { return member.neededFormerMachines.Has(seat.Index(node % seat.Count)) })
 }

@@ -45,6 +45,9 @@ type Node struct {
 	Remedy          string         `json:"remedy,omitempty"`
 	Alerts          []client.Alert `json:"alerts,omitempty"`
 	Error           string         `json:"error,omitempty"`
+
+	// neededFormerMachines holds the seats whose former machine may have a log or a share that the group lacks.
+	neededFormerMachines seat.Set
 }
 
 // FormatAbsence returns AbsenceSeconds, or "unknown" for a node that is not current if no member has measured that.
@@ -142,6 +145,7 @@ func summarizeNode(status client.NodeStatus, isHidden bool) Node {
 		Zone: status.Zone, Address: status.Address, IsReachable: status.Err == nil, AbsenceSeconds: status.Absence.Seconds(),
 		Release: status.Release, WireVersion: status.WireVersion, ECDSASource: status.ECDSASource,
 		TopologyVersion: status.TopologyVersion, WaitingFor: status.WaitingFor, Remedy: status.Remedy, Alerts: status.Alerts, IsDraining: status.IsDraining, IsHidden: isHidden,
+		neededFormerMachines: status.Recovery.Remedy.FormerMachines,
 	}
 	if status.Err != nil {
 		node.Error = status.Err.Error()

@@ -193,6 +193,13 @@ func (k *fileKeystore) GetSealingKeys(shard uint32) []SealingKey {
 	return keys
 }
 
+func (k *fileKeystore) MayHaveSealingKey(shard uint32) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	current := k.getShardRecord(shard)
+	return current[0].state != slotEmpty || current[1].state != slotEmpty
+}
+
 func (k *fileKeystore) AddSealingKey(shard uint32) (SealingKey, error) {
 	if shard >= MaxShardCount {
 		return SealingKey{}, fmt.Errorf("shard %d exceeds the keystore's limit of %d shards; add a group", shard, MaxShardCount)

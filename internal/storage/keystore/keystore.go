@@ -50,6 +50,8 @@ type Keystore interface {
 	// GetSealingKeys returns the keys of shard: none, one, or two between
 	// AddSealingKey and RetainSealingKey.
 	GetSealingKeys(shard uint32) []SealingKey
+	// MayHaveSealingKey reports whether a slot of shard is not empty, be it valid, damaged or unreadable.
+	MayHaveSealingKey(shard uint32) bool
 	// AddSealingKey stores and returns a random key for shard. If shard has two
 	// keys, it replaces the older one.
 	AddSealingKey(shard uint32) (SealingKey, error)

@@ -2,8 +2,11 @@ package nodestore
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
@@ -12,7 +15,8 @@ import (
 )
 
 // Key generation needs all 7 seats. So each shard that a group had when it replaced a machine was generated with that
-// machine, and 4 current members make its share redundant. Only lost logs had the shards that it has beyond those.
+// machine, and 4 holders make its share redundant. A shard that is declared lost has fewer, although all members are current.
+// Only lost logs had the shards that it has beyond those.
 
 // ArchivePrefix starts the names of the subdirectories that keep the keystore and the data of a seat's former machine.
 const ArchivePrefix = "abandoned-"
@@ -20,7 +24,8 @@ const ArchivePrefix = "abandoned-"
 const (
 	// erasableMarkerName is in an archive of the successor's keystore directory. It is empty, or holds the path of the archive with the keystore.
 	erasableMarkerName = "erase-when-current"
-	// lostShardsMarkerName is beside a keystore that has only the keys of shards that the group lacks. Later shards may reuse their numbers.
+	// lostShardsMarkerName is beside a keystore that has only the keys of shards that the group lacks. It holds the
+	// first shardCount of EraseHeldShares, or is empty for 0, because later shards may reuse the higher numbers.
 	lostShardsMarkerName = "has-lost-shards"
 )
 
@@ -43,28 +48,42 @@ func MarkErasable(keystoreDirectory, archiveDirectory string) (err error) {
 	return vfs.ReplaceFile(vfs.OS{}, filepath.Join(markerDirectory, erasableMarkerName), []byte(content))
 }
 
-// EraseHeldShares erases the keystore, given that the group holds the shardCount shards that it had at the replacement.
-// If the machine has shares of other shards, it erases only the sealing keys of those shardCount, and reports isKept.
-func (m FormerMachine) EraseHeldShares(shardCount int) (isKept bool, err error) {
+// EraseHeldShares erases the keystore, given that 4 members hold each of the shardCount shards that the group had at the replacement, except lostShards.
+// If the machine has shares of lostShards or of later shards, it erases only the sealing keys of the held ones, and reports isKept.
+func (m FormerMachine) EraseHeldShares(shardCount int, lostShards ...uint32) (isKept bool, err error) {
+	if !hasKeystore(m.KeystoreDirectory) {
+		return false, keystore.EraseFile(m.KeystoreDirectory)
+	}
 	markerPath := filepath.Join(m.KeystoreDirectory, lostShardsMarkerName)
-	if _, err := os.Stat(markerPath); err == nil {
-		return hasKeystore(m.KeystoreDirectory), nil
+	marker, err := os.ReadFile(markerPath)
+	hasMarker := err == nil
+	if hasMarker {
+		markedCount, _ := strconv.ParseUint(string(marker), 10, 16) // It is 0 for an empty marker.
+		shardCount = min(shardCount, int(markedCount))
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return true, err
 	}
 	keys, err := keystore.Open(vfs.OS{}, m.KeystoreDirectory, keystore.Options{AllowCopyOnWrite: true})
-	if isKeystoreLost(err) {
+	// The sealing keys of a corrupt keystore may be intact.
+	if isKeystoreLost(err) && (hasMarker || len(lostShards) > 0) {
+		return true, nil
+	} else if isKeystoreLost(err) {
 		return false, keystore.EraseFile(m.KeystoreDirectory)
 	} else if err != nil {
-		return false, err
+		return true, err
 	}
-	if isKept, err = m.hasOtherShares(keys, shardCount); isKept {
-		for shard := range uint32(shardCount) {
+	if isKept = slices.ContainsFunc(lostShards, keys.MayHaveSealingKey); !isKept {
+		isKept, err = m.hasOtherShares(keys, shardCount)
+	}
+	for shard := range uint32(shardCount) {
+		if isKept && !slices.Contains(lostShards, shard) {
 			err = errors.Join(err, keys.EraseSealingKeys(shard))
 		}
 	}
 	if err = errors.Join(err, keys.Close()); err != nil {
 		return true, err
 	} else if isKept {
-		return true, vfs.ReplaceFile(vfs.OS{}, markerPath, nil)
+		return true, vfs.ReplaceFile(vfs.OS{}, markerPath, strconv.AppendInt(nil, int64(shardCount), 10))
 	}
 	return false, keystore.EraseFile(m.KeystoreDirectory)
 }
@@ -82,8 +101,7 @@ func (m FormerMachine) hasOtherShares(keys keystore.Keystore, shardCount int) (b
 		}
 	}
 	for shard := uint32(shardCount); shard < keystore.MaxShardCount; shard++ {
-		sealingKeys := keys.GetSealingKeys(shard)
-		if clear(sealingKeys); len(sealingKeys) > 0 && (shards == nil || !shards.HasNoShares(shard)) {
+		if keys.MayHaveSealingKey(shard) && (shards == nil || !shards.HasNoShares(shard)) {
 			return true, nil
 		}
 	}
@@ -92,13 +110,13 @@ func (m FormerMachine) hasOtherShares(keys keystore.Keystore, shardCount int) (b
 
 // EraseFormerKeystores applies EraseHeldShares to the archives in the keystore directory, and to the rescue copies of other keystores.
 // It logs each result, because an operator has to erase what it cannot.
-func (f *Files) EraseFormerKeystores(replacementSerial uint64, shardCount int) {
+func (f *Files) EraseFormerKeystores(replacementSerial uint64, shardCount int, lostShards ...uint32) {
 	eraseShares := func(keystoreDirectory, dataDirectory string) (isErased bool) {
 		logger := f.config.Logger.With("directory", keystoreDirectory)
-		isKept, err := FormerMachine{keystoreDirectory, dataDirectory, f.config.Identity}.EraseHeldShares(shardCount)
+		isKept, err := FormerMachine{keystoreDirectory, dataDirectory, f.config.Identity}.EraseHeldShares(shardCount, lostShards...)
 		switch {
 		case err != nil:
-			logger.Error("cannot erase the keystore of a former machine; shred it", "error", err)
+			logger.Error("cannot erase the keystore of a former machine; shred it unless it has shards that the group lacks", "error", err)
 		case isKept:
 			logger.Warn("the keystore of a former machine stays, with only the shares of shards that the group lacks")
 		default:
