@@ -52,6 +52,10 @@ type boltStore struct {
 	unlockedSize atomic.Int64
 	// readCost is the sum of the arguments of recordRead since the map's pages were last released.
 	readCost atomic.Int64
+	// committedID is the transaction ID of the last commit.
+	committedID atomic.Int64
+	// openedTotal is the checksum total at OpenBolt.
+	openedTotal uint64
 
 	commitMutex sync.Mutex
 	// commitError is the first failure of a transaction. After a failed fdatasync
@@ -80,8 +84,13 @@ func OpenBolt(path string) (Store, error) {
 		return nil, fmt.Errorf("open log store %s: %w", path, err)
 	}
 	store := &boltStore{database: database, path: path, file: file}
-	// bbolt has just read the whole tree.
-	if err := store.runTransaction(false, func(bucket *bbolt.Bucket) error { store.recordRead(bucket, maxResidentSize); return nil }); err != nil {
+	if err := store.runTransaction(false, func(bucket *bbolt.Bucket) error {
+		store.committedID.Store(int64(bucket.Tx().ID()))
+		store.openedTotal = bucket.Sequence()
+		// bbolt has just read the whole tree.
+		store.recordRead(bucket, maxResidentSize)
+		return nil
+	}); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
@@ -182,12 +191,18 @@ func (s *boltStore) runTransaction(isWritable bool, use func(*bbolt.Bucket) erro
 			err = fmt.Errorf("log store %s: %w", s.path, err)
 		}
 	}()
+	minID := s.committedID.Load()
 	transaction, err := s.beginTransaction(isWritable)
 	if err != nil {
 		return err
 	}
 	// After a panic, DB.Update would instead traverse the damaged tree in a new goroutine, where no panic can be recovered.
 	defer func() { _ = transaction.Rollback() }()
+	// bbolt takes a damaged meta page for a torn one, and would continue without its commit.
+	id := int64(transaction.ID())
+	if id < minID || isWritable && id == minID {
+		return newCorruptError("the meta page of transaction %d was damaged while the file was open", minID)
+	}
 	s.unlockMap(transaction)
 	if err := use(transaction.Bucket(bucketName)); err != nil || !isWritable {
 		return err
@@ -196,6 +211,7 @@ func (s *boltStore) runTransaction(isWritable bool, use func(*bbolt.Bucket) erro
 	if err := transaction.Commit(); err != nil {
 		return err
 	}
+	s.committedID.Store(id)
 	return vfs.WrapFile(s.file).CheckLinked()
 }
 

@@ -17,7 +17,7 @@ const (
 
 var (
 	// ErrCorrupt is returned by OpenBolt and by the Store's methods for a damaged
-	// file. Close the Store, call MoveCorruptBolt and open an empty one.
+	// file. Close the Store, and reopen it with OpenMirror.
 	ErrCorrupt = errors.New("log store is corrupt")
 	// ErrCommitFailed is returned by every Commit after one that failed with an I/O error.
 	ErrCommitFailed = errors.New("an earlier commit failed; repair the disk and reopen the log store")

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +23,9 @@ var versionKey = []byte("\x00mirror")
 
 const versionSize = 16
 
+// errDiverged is no ErrCorrupt, because it does not show which file is damaged. The next OpenMirror verifies both.
+var errDiverged = errors.New("the two files of the log store differ")
+
 // Mirror is a Store in two bbolt files, either of which restores the other. It reads the first.
 type Mirror struct {
 	files [2]mirrorFile
@@ -29,6 +34,9 @@ type Mirror struct {
 	// commitError ends all commits, because the files may differ by the failed one.
 	commitError error
 	commitCount uint64
+
+	// scrub is nil until StartScrub.
+	scrub *scrubTask
 }
 
 type mirrorFile struct {
@@ -143,7 +151,8 @@ func (m *Mirror) synchronizeFiles(logger *slog.Logger) error {
 	if m.isCopyPreferred() {
 		source, target = target, source
 	}
-	if m.commitCount = source.getCommitCount(); source.version != nil && bytes.Equal(source.version, target.version) && source.isExpected == target.isExpected {
+	hasSameVersion := source.version != nil && bytes.Equal(source.version, target.version)
+	if m.commitCount = source.getCommitCount(); hasSameVersion && source.isExpected == target.isExpected && source.getBolt().openedTotal == target.getBolt().openedTotal {
 		return nil
 	}
 	err := m.moveDamagedFiles(logger)
@@ -156,15 +165,33 @@ func (m *Mirror) synchronizeFiles(logger *slog.Logger) error {
 	if source.version != nil {
 		logger.Warn("restoring a file of the log store from the other", "path", target.path, "source", source.path)
 	}
-	if target.isExpected {
+	if target.isExpected && !hasSameVersion {
 		return target.commitDifference(source)
 	}
-	return target.copyFrom(source)
+	err = target.copyFrom(source)
+	// A verified file that matches the keystore makes the corrupt ones redundant.
+	if source.isExpected && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) {
+		logger.Warn("deleting the corrupt files of the log store, because the copy needs their space", "error", err)
+		if err = errors.Join(target.removeCorruptFile(), source.removeCorruptFile()); err == nil {
+			err = target.copyFrom(source)
+		}
+	}
+	return err
+}
+
+func (f *mirrorFile) getBolt() *boltStore { return f.store.(*boltStore) }
+
+// removeCorruptFile truncates the file first, because an open descriptor or a memory map would keep its blocks.
+func (f *mirrorFile) removeCorruptFile() error {
+	if err := os.Truncate(f.path+corruptSuffix, 0); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(vfs.OS{}.Remove(f.path+corruptSuffix), vfs.OS{}.SyncDirectory(filepath.Dir(f.path)))
 }
 
 // commitDifference follows a crash or a full disk within Commit. It needs no space for a third file, and f stays intact if it fails.
 func (f *mirrorFile) commitDifference(source *mirrorFile) error {
-	writes, err := f.store.(*boltStore).listDifference(source.store.(*boltStore))
+	writes, err := f.getBolt().listDifference(source.getBolt())
 	if err != nil {
 		return err
 	}
@@ -208,7 +235,13 @@ func (m *Mirror) moveDamagedFiles(logger *slog.Logger) error {
 	return nil
 }
 
-// MoveCorruptFiles follows ErrCorrupt and Close. It moves aside each file that gave the error, or both if the caller found their content invalid.
+// AreFilesIntact follows Close. It reports whether both files pass the verification of OpenMirror.
+func (m *Mirror) AreFilesIntact() bool {
+	return verifyBoltFile(m.files[0].path) == nil && verifyBoltFile(m.files[1].path) == nil
+}
+
+// MoveCorruptFiles follows Close, for an ErrCorrupt that recurs although AreFilesIntact holds. OpenMirror moves any other damaged file.
+// It moves aside each file that gave the error, or both if the caller found their common content invalid.
 func (m *Mirror) MoveCorruptFiles(logger *slog.Logger) error {
 	if !m.files[0].isDamaged.Load() && !m.files[1].isDamaged.Load() {
 		m.files[0].isDamaged.Store(true)
@@ -217,10 +250,32 @@ func (m *Mirror) MoveCorruptFiles(logger *slog.Logger) error {
 	return m.moveDamagedFiles(logger)
 }
 
-// Get implements Store.
+// Get implements Store. A damaged key makes bbolt miss its entry without an error, so both files must agree on an absence.
 func (m *Mirror) Get(key []byte) ([]byte, error) {
-	value, err := m.files[0].store.Get(key)
-	return value, m.files[0].recordDamage(err)
+	value, err := m.getConfirmedValue(key)
+	if !errors.Is(err, errDiverged) {
+		return value, err
+	}
+	// A running commit may have reached only one file.
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	return m.getConfirmedValue(key)
+}
+
+func (m *Mirror) getConfirmedValue(key []byte) ([]byte, error) {
+	value, err := m.files[0].getValue(key)
+	if value != nil || err != nil {
+		return value, err
+	}
+	if value, err = m.files[1].getValue(key); value == nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("%w: %s lacks the key %x", errDiverged, m.files[0].path, key)
+}
+
+func (f *mirrorFile) getValue(key []byte) ([]byte, error) {
+	value, err := f.store.Get(key)
+	return value, f.recordDamage(err)
 }
 
 // Scan implements Store.
@@ -241,7 +296,7 @@ func (m *Mirror) Commit(writes []Write) error {
 	if m.commitError != nil {
 		return fmt.Errorf("%w: %w", ErrCommitFailed, m.commitError)
 	} else if len(writes) == 0 {
-		return errors.Join(first.store.Commit(nil), second.store.Commit(nil))
+		return errors.Join(first.store.Commit(nil), second.store.Commit(nil), m.scrub.getError())
 	}
 	m.commitCount++
 	version := make([]byte, versionSize)
@@ -256,6 +311,7 @@ func (m *Mirror) Commit(writes []Write) error {
 
 // Close implements Store.
 func (m *Mirror) Close() (err error) {
+	m.scrub.stopTask()
 	for i := range m.files {
 		if store := m.files[i].store; store != nil {
 			err = errors.Join(err, store.Close())

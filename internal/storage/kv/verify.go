@@ -52,12 +52,17 @@ type treeVerifier struct {
 	isUsed []bool
 	// buffers holds those that no page on the present path uses.
 	buffers [][]byte
+	// startKey, if set, skips the pages of the bucket that end before it, and the checksum total.
+	startKey []byte
+	// visitEntry may be nil. It gets each verified entry of the bucket from startKey on, and ends the traversal with an error.
+	visitEntry func(key, stored []byte) error
 }
 
 // treeScan is the state of the traversal of one bucket.
 type treeScan struct {
 	visitEntry  func(flags uint32, key, value []byte) error
 	previousKey []byte
+	startKey    []byte
 }
 
 func newCorruptError(format string, arguments ...any) error {
@@ -99,8 +104,12 @@ func verifyBoltData(file io.ReaderAt, size int64) error {
 		return newCorruptError("the meta page names %d pages and freelist page %d in a file of %d bytes", meta.PageCount, meta.FreelistPage, size)
 	}
 	verifier := treeVerifier{file: file, isUsed: make([]bool, meta.PageCount)}
+	return verifier.verifyRoot(meta.RootPage)
+}
+
+func (v *treeVerifier) verifyRoot(rootPage uint64) error {
 	bucketCount := 0
-	err = verifier.verifyPage(meta.RootPage, nil, 0, &treeScan{visitEntry: func(flags uint32, name, value []byte) error {
+	err := v.verifyPage(rootPage, nil, 0, &treeScan{visitEntry: func(flags uint32, name, value []byte) error {
 		bucketCount++
 		version, err := decodeValue(nil, name)
 		if err != nil || flags != bucketLeafFlag || len(value) < bucketHeaderSize {
@@ -109,7 +118,7 @@ func verifyBoltData(file io.ReaderAt, size int64) error {
 		if !bytes.Equal(name, bucketName) {
 			return fmt.Errorf("unsupported format %q; %w", version, release.ErrUnknownFormat)
 		}
-		return verifier.verifyBucket(value)
+		return v.verifyBucket(value)
 	}})
 	if err == nil && bucketCount != 1 {
 		return newCorruptError("the file has %d buckets, expected 1", bucketCount)
@@ -150,13 +159,15 @@ func readNewestMeta(file io.ReaderAt) (*boltMeta, error) {
 
 func (v *treeVerifier) verifyBucket(header []byte) (err error) {
 	var checksumTotal uint64
-	scan := &treeScan{visitEntry: func(flags uint32, key, stored []byte) error {
+	scan := &treeScan{startKey: v.startKey, visitEntry: func(flags uint32, key, stored []byte) error {
 		if flags != 0 {
 			return newCorruptError("an entry has flags %#x", flags)
 		}
 		checksumTotal += getStoredChecksum(stored)
-		_, err := decodeValue(key, stored)
-		return err
+		if _, err := decodeValue(key, stored); err != nil || v.visitEntry == nil || bytes.Compare(key, v.startKey) < 0 {
+			return err
+		}
+		return v.visitEntry(key, stored)
 	}}
 	inlinePage := header[bucketHeaderSize:]
 	switch rootPage := nativeOrder.Uint64(header); {
@@ -167,7 +178,7 @@ func (v *treeVerifier) verifyBucket(header []byte) (err error) {
 	default:
 		err = v.verifyElements(inlinePage, nil, 0, scan)
 	}
-	if err == nil && checksumTotal != nativeOrder.Uint64(header[8:]) {
+	if err == nil && v.startKey == nil && checksumTotal != nativeOrder.Uint64(header[8:]) {
 		return newCorruptError("the entries do not match the checksum total")
 	}
 	return err
@@ -214,29 +225,50 @@ func (v *treeVerifier) verifyElements(page, firstKey []byte, depth int, scan *tr
 		return newCorruptError("a page has flags %#x and %d elements", flags, count)
 	}
 	for index := range count {
-		element := page[pageHeaderSize+index*elementSize:]
-		getField := func(fieldIndex int) uint64 { return uint64(nativeOrder.Uint32(element[4*fieldIndex:])) }
-		keyOffset, keySize, valueSize := getField(0), getField(1), uint64(0)
-		if isLeaf {
-			keyOffset, keySize, valueSize = getField(1), getField(2), getField(3)
+		element, err := decodeElement(page, index, isLeaf)
+		if err != nil {
+			return err
 		}
-		if keySize == 0 || keyOffset+keySize+valueSize > uint64(len(element)) {
-			return newCorruptError("an element exceeds its page")
-		}
-		key, value := element[keyOffset:][:keySize], element[keyOffset+keySize:][:valueSize]
-		if (index == 0 && firstKey != nil && !bytes.Equal(key, firstKey)) || bytes.Compare(key, scan.previousKey) <= 0 {
+		if (index == 0 && firstKey != nil && !bytes.Equal(element.key, firstKey)) || bytes.Compare(element.key, scan.previousKey) <= 0 {
 			return newCorruptError("the keys are not in order")
 		}
-		var err error
 		if isLeaf {
-			scan.previousKey = append(scan.previousKey[:0], key...)
-			err = scan.visitEntry(uint32(getField(0)), key, value)
-		} else {
-			err = v.verifyPage(nativeOrder.Uint64(element[8:]), key, depth+1, scan)
+			scan.previousKey = append(scan.previousKey[:0], element.key...)
+			err = scan.visitEntry(element.flags, element.key, element.value)
+		} else if index+1 == count || !scan.isChildSkipped(page, index) {
+			err = v.verifyPage(element.childPage, element.key, depth+1, scan)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// isChildSkipped reports whether all keys below the branch element at index, which is not the last, precede startKey.
+func (s *treeScan) isChildSkipped(page []byte, index int) bool {
+	next, err := decodeElement(page, index+1, false)
+	return err == nil && bytes.Compare(next.key, s.startKey) <= 0
+}
+
+// pageElement has flags and value in a leaf page, and childPage in a branch page.
+type pageElement struct {
+	key, value []byte
+	flags      uint32
+	childPage  uint64
+}
+
+func decodeElement(page []byte, index int, isLeaf bool) (pageElement, error) {
+	element := page[pageHeaderSize+index*elementSize:]
+	getField := func(fieldIndex int) uint64 { return uint64(nativeOrder.Uint32(element[4*fieldIndex:])) }
+	keyOffset, keySize, valueSize := getField(0), getField(1), uint64(0)
+	if isLeaf {
+		keyOffset, keySize, valueSize = getField(1), getField(2), getField(3)
+	}
+	if keySize == 0 || keyOffset+keySize+valueSize > uint64(len(element)) {
+		return pageElement{}, newCorruptError("an element exceeds its page")
+	}
+	return pageElement{
+		key: element[keyOffset:][:keySize], value: element[keyOffset+keySize:][:valueSize], flags: uint32(getField(0)), childPage: nativeOrder.Uint64(element[8:]),
+	}, nil
 }

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
@@ -28,6 +29,9 @@ const (
 	// LogCopyName is in the shard directory, because the shards are unusable without a log that has their epochs.
 	LogCopyName = ShardDirectoryName + "/log-copy.db"
 )
+
+// logScrubInterval is the duration of one pass over both log files.
+const logScrubInterval = time.Minute
 
 var logNames = [...]string{LogName, LogCopyName}
 
@@ -63,6 +67,8 @@ type Files struct {
 	rescuedParts map[string]fileVersions
 	// chunkCopy may be nil.
 	chunkCopy ChunkCopy
+	// contentError is the text of the last kv.ErrCorrupt, if both log files have passed their verification after it.
+	contentError string
 }
 
 // Open opens the keystore, and merges its rescue copy into the configured paths. On success that copy is erased.
@@ -112,13 +118,20 @@ func (f *Files) OpenStores() (*kv.Mirror, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot open the log store: %w", err)
 	}
+	store.StartScrub(logScrubInterval)
 	return store, nil
 }
 
-// CloseLog closes a result of OpenStores. After kv.ErrCorrupt, the next one has the other file, or is empty.
+// CloseLog closes a result of OpenStores. The next call of that verifies each file, and restores a damaged one from the other.
+// So CloseLog discards files only for a kv.ErrCorrupt that has occurred twice in a row although both were intact: it is in their content.
 func (f *Files) CloseLog(store *kv.Mirror, cause error) error {
-	err := store.Close()
-	if errors.Is(cause, kv.ErrCorrupt) && f.checkDataPaths() == nil {
+	err, previousError := store.Close(), f.contentError
+	if f.contentError = ""; !errors.Is(cause, kv.ErrCorrupt) || f.checkDataPaths() != nil || !store.AreFilesIntact() {
+		return err
+	}
+	if cause.Error() != previousError {
+		f.contentError = cause.Error()
+	} else {
 		err = errors.Join(err, store.MoveCorruptFiles(f.config.Logger.With("error", cause)))
 		f.holdLogs()
 	}

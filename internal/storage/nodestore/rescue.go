@@ -139,13 +139,12 @@ func (f *Files) writeKeystore(partName string) error {
 	return f.Keystore.EraseRemovedFile()
 }
 
-// copyLog leaves no incomplete file, which would keep the volume full.
 func copyLog(path string, source *os.File) error {
 	fileSystem := vfs.OS{}
 	if err := fileSystem.Remove(path); err != nil {
 		return err
 	}
-	return errors.Join(vfs.CopyOpenFile(fileSystem, path, vfs.WrapFile(source)), fileSystem.Remove(path+vfs.TemporarySuffix))
+	return vfs.CopyOpenFile(fileSystem, path, vfs.WrapFile(source))
 }
 
 // ReduceRescueCopy erases the copy's shares and logs. Of a lost keystore it keeps the member key, without which the node would need a replacement.

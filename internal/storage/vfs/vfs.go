@@ -146,6 +146,7 @@ func ReplaceFile(fileSystem FS, path string, data []byte) error {
 }
 
 // CopyOpenFile durably copies source to path, and creates its directory. It returns fs.ErrExist if path exists.
+// It leaves no incomplete file, which would keep the volume full.
 func CopyOpenFile(fileSystem FS, path string, source File) error {
 	size, err := source.GetSize()
 	if err == nil {
@@ -162,10 +163,11 @@ func CopyOpenFile(fileSystem FS, path string, source File) error {
 	if err := CheckAbsent(fileSystem, path); err != nil {
 		return err
 	}
-	return replaceFile(fileSystem, path, func(file File) error {
+	err = replaceFile(fileSystem, path, func(file File) error {
 		_, err := io.CopyBuffer(io.NewOffsetWriter(file, 0), io.NewSectionReader(source, 0, size), make([]byte, 16*BlockSize))
 		return err
 	})
+	return errors.Join(err, fileSystem.Remove(path+TemporarySuffix))
 }
 
 func replaceFile(fileSystem FS, path string, writeContent func(File) error) error {
