@@ -276,6 +276,8 @@ func TestOneLogFileRestoresTheOtherWithoutARescueCopy(t *testing.T) {
 func TestCorruptLogsThatWereMovedAsideAreNotMissing(t *testing.T) {
 	n := newTestNode(t)
 	require.NoError(t, n.CloseLog(n.store, kv.ErrCorrupt))
+	n.openStores()
+	require.NoError(t, n.CloseLog(n.store, kv.ErrCorrupt))
 	require.NoFileExists(t, n.getPath(logPath))
 	require.NoError(t, n.CheckPaths())
 }
