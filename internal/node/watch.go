@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -31,9 +33,7 @@ type fileWatcher struct {
 func (w *fileWatcher) pollFiles(ctx context.Context) error {
 	fingerprint := ""
 	for _, path := range w.paths {
-		if info, err := os.Stat(path); err == nil {
-			fingerprint += fmt.Sprintln(path, info.ModTime().UnixNano(), info.Size())
-		}
+		fingerprint += fmt.Sprintln(hashFile(path))
 	}
 	if fingerprint == w.fingerprint && (w.failureTime.IsZero() || time.Since(w.failureTime) < reloadRetryInterval) {
 		return nil
@@ -44,6 +44,18 @@ func (w *fileWatcher) pollFiles(ctx context.Context) error {
 		w.failureTime = time.Now()
 	}
 	return err
+}
+
+// hashFile reads the content, because a replacement can keep the size and the modification time. It reads one byte more than any valid file has.
+func hashFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	_, err = io.Copy(hash, io.LimitReader(file, topology.MaxDocumentSize+1))
+	return hash.Sum(nil), err
 }
 
 // watchFiles picks up renewed certificates and newer topologies until ctx ends.
