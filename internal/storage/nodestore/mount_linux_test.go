@@ -37,3 +37,23 @@ func TestDamagedLogIsRestoredOnAFullVolume(t *testing.T) {
 		n.requireEpoch(1)
 	}
 }
+
+func TestRescueCopyIsNotRestoredBelowAnEmptyMountPoint(t *testing.T) {
+	const volumeSize = 1 << 20
+	n := newTestNode(t)
+	n.killProcess()
+	n.remountDirectory("keystore", volumeSize)
+	n.startProcess()
+	require.NoError(t, unix.Unmount(n.config.KeystoreDirectory, unix.MNT_DETACH))
+	n.rescueFiles()
+	n.killProcess()
+	files := listFiles(n.root)
+	_, err := Open(n.config)
+	require.ErrorIs(t, err, ErrKeystore)
+	require.Equal(t, files, listFiles(n.root))
+
+	// The cleanup of remountDirectory unmounts this volume.
+	require.NoError(t, unix.Mount("tmpfs", n.config.KeystoreDirectory, "tmpfs", 0, ""))
+	n.startProcess()
+	n.requireEpoch(1)
+}

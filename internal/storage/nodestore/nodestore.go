@@ -63,6 +63,8 @@ type Files struct {
 	logs [len(logNames)]*os.File
 	// copyDirectory is the rescue copy of Keystore, whether or not it exists.
 	copyDirectory string
+	// keystoreVolume is the volume on which Keystore was opened.
+	keystoreVolume keystoreVolume
 	// rescuedParts holds, for each complete part of copyDirectory, the files that it has added.
 	rescuedParts map[string]fileVersions
 	// chunkCopy may be nil.
@@ -78,6 +80,9 @@ func Open(config Config) (*Files, error) {
 		return nil, err
 	}
 	f := &Files{Keystore: keys, config: config, copyDirectory: config.getCopyDirectory(keys), rescuedParts: map[string]fileVersions{}}
+	if f.keystoreVolume, err = findKeystoreVolume(config.KeystoreDirectory); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
 	if err := f.restoreData(); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot restore the rescue copy %s: %w", f.copyDirectory, err), f.Close())
 	}

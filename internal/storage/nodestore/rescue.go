@@ -131,6 +131,9 @@ func (f *Files) writeKeystore(partName string) error {
 		if err := keystore.EraseFile(directory); err != nil {
 			return err
 		}
+		if err := f.keystoreVolume.writeFile(f.copyDirectory); err != nil {
+			return err
+		}
 		return f.Keystore.WriteCopy(directory, partName == keystorePartName)
 	})
 	if err != nil {

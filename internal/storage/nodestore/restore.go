@@ -32,6 +32,8 @@ func (c Config) openOrRestoreKeystore() (keystore.Keystore, error) {
 		rescued, err = c.openOnlyKeystore()
 	}
 	switch {
+	case errors.Is(err, errUnmounted):
+		return nil, fmt.Errorf("%w in %s: %w", ErrKeystore, c.KeystoreDirectory, err)
 	case err == nil && rescued == nil && openErr != nil:
 		return nil, fmt.Errorf("%w in %s: %w", ErrKeystore, c.KeystoreDirectory, openErr)
 	case err == nil && rescued == nil:
@@ -77,6 +79,9 @@ func (c Config) openOnlyKeystore() (keystore.Keystore, error) {
 		return nil, err
 	} else if len(directories) > 1 {
 		return nil, fmt.Errorf("%s are from different machines of this seat; move all but the latest away", strings.Join(directories, " and "))
+	}
+	if err := checkKeystoreVolume(directories[0], c.KeystoreDirectory); err != nil {
+		return nil, err
 	}
 	if keys, err := c.openPart(directories[0], keystorePartName); keys != nil || err != nil {
 		return keys, err

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -77,6 +78,30 @@ func (o OS) MakeDirectory(directory string) error {
 // MakeLinkedDirectory is MakeDirectory, but it also creates the target of a dangling symbolic link.
 func (o OS) MakeLinkedDirectory(directory string) error {
 	return o.MakeDirectory(resolveSymlinks(directory, maxSymlinkCount))
+}
+
+// FindMountPoint returns the highest directory on the file system of path, or of its nearest existing ancestor.
+func FindMountPoint(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	var mountPoint string
+	var lowest *syscall.Stat_t
+	for path = resolveSymlinks(path, maxSymlinkCount); mountPoint != path; path = filepath.Dir(path) {
+		info, err := os.Stat(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return "", err
+		}
+		status := info.Sys().(*syscall.Stat_t)
+		if lowest = cmp.Or(lowest, status); status.Dev != lowest.Dev {
+			break
+		}
+		mountPoint = path
+	}
+	return mountPoint, nil
 }
 
 // maxSymlinkCount is the limit of Linux for one path.
