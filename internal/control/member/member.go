@@ -80,6 +80,8 @@ type Member struct {
 	shareQueryCount uint64
 	// pointer is the signed snapshot that the chunks had when the member lost its replica, or nil.
 	pointer *snapshot.Pointer
+	// isPointerUnreadable is true if the device could not read that file.
+	isPointerUnreadable bool
 	// pointerRoster names the roster of that snapshot, if it lacks this member's key.
 	pointerRoster *recovery.RosterID
 	// lastSnapshotCopy is that of the last replica while there is none.
@@ -155,6 +157,9 @@ func Open(config Config) (*Member, error) {
 	var err error
 	if m.store, err = grouplog.OpenStore(config.Store, config.Keystore, computeStoreIdentity(m.scope, config.Seat)); err != nil {
 		return nil, err
+	}
+	if m.store.IsIntact() {
+		startup.KeepWitness(m.store, config.Witness)
 	}
 	m.keys = memberkey.Load(memberkey.Config{Keystore: config.Keystore, GetUptime: config.Clock.GetUptime, OnChange: config.OnMemberKeys})
 	m.topology = &topologyStore{Signed: config.Topology, scope: m.scope, operatorKey: config.OperatorKey, store: m.store}

@@ -7,6 +7,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
+	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
@@ -20,6 +21,8 @@ func (m *Member) startRejoin(reason string) {
 		m.config.Logger.Warn("rejoining the group as a new incarnation", "reason", reason)
 		m.shardEpochs = nil
 		m.stopReplica()
+		m.loadPointer()
+	} else if m.isPointerUnreadable {
 		m.loadPointer()
 	}
 	m.rejoin = rejoin.StartAttempt(rejoin.Config{
@@ -51,10 +54,10 @@ func (m *Member) advanceRejoin() {
 		m.sendRejoinCommands()
 	case isOrdered && order.State.Index >= m.store.GetCertifiedIndex() && m.rejoin.AdoptSurvivingState(order, now):
 		m.config.Logger.Warn("adopting a surviving state by the operator's order", "state", order.State)
-		m.store.RecordError(m.config.Witness.StoreTag(0))
+		startup.DiscardWitness(m.store, m.config.Witness)
 	case m.selectSnapshot(now):
 		m.config.Logger.Warn("catching up from a peer's signed snapshot")
-		m.store.RecordError(m.config.Witness.StoreTag(0))
+		startup.DiscardWitness(m.store, m.config.Witness)
 	default:
 		m.multicastMessage(m.peers.getWithLog(), &Message{TransferRequest: &rejoin.TransferRequest{Kind: rejoin.TransferSurvivingState}})
 	}
@@ -96,7 +99,7 @@ func (m *Member) completeInstallation(index uint64) {
 // sendRejoinCommands addresses every peer: the leader is unknown, and the others repeat their offers.
 func (m *Member) sendRejoinCommands() {
 	// A proven member would take this rejoin for that of a second machine, and fence the seat.
-	m.store.RecordError(m.config.Witness.StoreTag(0))
+	startup.DiscardWitness(m.store, m.config.Witness)
 	for i := range m.peers.getReachable().All() {
 		p := &m.peers.rows[i]
 		command := &groupstate.Rejoin{Seat: m.config.Seat, Incarnation: p.ReceiverIncarnation, Nonce: m.rejoin.Nonce}
@@ -114,7 +117,7 @@ func (m *Member) resumeStoredLog() bool {
 		return false
 	}
 	m.config.Logger.Warn("continuing with the stored log by the operator's order", "certified_index", m.store.GetCertifiedIndex())
-	m.store.RecordError(m.config.Witness.StoreTag(0))
+	startup.DiscardWitness(m.store, m.config.Witness)
 	m.store.SetIntact(true)
 	m.startReplica(loaded)
 	return true

@@ -15,6 +15,8 @@ const (
 	scrubStepInterval = time.Second
 	// A step that would read more than maxScrubStepSize shards is spread over the heartbeats.
 	maxScrubStepSize = 4
+	// unreadableRetryInterval separates the reads of a shard file or a sealing key that the device could not read.
+	unreadableRetryInterval = 3 * time.Second
 	// requestedScrubShardCount is the number of shards that a member reads per tick for a ScrubRequest or a HoldingQuery.
 	requestedScrubShardCount = 32
 )
@@ -41,6 +43,7 @@ type scrubber struct {
 	nextShard      int
 	step           *scrubStep
 	stepAt, passAt time.Duration
+	retryAt        time.Duration
 	// request is the last one, from the seat requester. report is nil until its pass is complete.
 	request   *ScrubRequest
 	requester seat.Index
@@ -104,6 +107,9 @@ func (m *Member) startScrubStep() {
 	}
 	if s.step != nil {
 		return
+	}
+	if m.isDue(&s.retryAt, unreadableRetryInterval) && m.shareStore.RetryUnreadableShards() {
+		m.settledIndex = 0 // It would acknowledge those shards, which no longer count as missing.
 	}
 	stepSize := requestedScrubShardCount
 	if !s.isRequested() {

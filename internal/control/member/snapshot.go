@@ -10,6 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 const (
@@ -54,12 +55,18 @@ func (m *Member) loadReplica() error {
 	if damage, isDamaged := errors.AsType[*snapshot.DamageError](err); isDamaged {
 		// The log of an abandoned or lost machine may be another branch.
 		sources := (m.peers.seats &^ m.topology.getRecovery().Abandoned).Filter(func(i seat.Index) bool { return !m.topology.getOrders(i).Lost })
+		// A fetch ends the witness. Without a quorum the member could then not vote, although a read error may pass.
+		if errors.Is(damage, vfs.ErrUnreadable) {
+			sources = 0
+		}
 		m.snapshotFetch = &snapshotFetch{lastIndex: m.store.GetLastIndex(), sources: sources}
 		m.startRejoin(damage.Error())
 		m.rejoin.RepairSnapshot(damage.Root)
 		return nil
 	} else if err != nil {
-		return errors.Join(m.store.Sync(), err)
+		// Sync then writes nothing, and returns an earlier read error, which is the cause of err.
+		m.store.RecordError(err)
+		return m.store.Sync()
 	}
 	m.startReplica(loaded)
 	return nil

@@ -1,9 +1,13 @@
 package member
 
 import (
+	"errors"
+
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
+	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 // This file has a member's part of a recovery order with UsesSnapshot. Each holder of the named snapshot
@@ -15,7 +19,10 @@ func (m *Member) loadPointer() {
 	var err error
 	m.pointerRoster = nil
 	m.pointer, err = snapshot.ReadPointer(m.config.Chunks, snapshot.PointerName)
-	if m.store.RecordError(err); m.pointer == nil || m.store.IsIntact() {
+	if m.isPointerUnreadable = errors.Is(err, vfs.ErrUnreadable); !m.isPointerUnreadable {
+		m.store.RecordError(err)
+	}
+	if m.pointer == nil || m.store.IsIntact() {
 		return
 	}
 	core, err := migration.LoadSnapshotCore(m.pointer.Summary.GetRoot(), m.config.Chunks.ReadChunk, m.config.OperatorKey)
@@ -42,7 +49,7 @@ func (m *Member) getStoredSnapshot() topology.StateID {
 func (m *Member) restoreLogFromSnapshot() {
 	index := m.pointer.Summary.Anchor.Index
 	m.config.Logger.Warn("continuing from the signed snapshot by the operator's order", "index", index)
-	m.store.RecordError(m.config.Witness.StoreTag(0))
+	startup.DiscardWitness(m.store, m.config.Witness)
 	m.pointer.RestoreLog(m.store, m.config.Chunks)
 	m.completeInstallation(index)
 	if !m.store.HasFailed() {

@@ -29,6 +29,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 // These bound the work of one ApplyNextShard. A node has 2 cores.
@@ -60,6 +61,8 @@ type Store struct {
 	// pending holds the shards that have records to apply, and missing those
 	// that only a repair can bring to the current epoch.
 	pending, missing shardSet
+	// unreadable holds the missing shards whose file or sealing key the device could not read, in the order of their retries.
+	unreadable []uint32
 	// foreignKeys holds the shards whose update key differs from the log's. It is valid for comparedOverview.
 	foreignKeys      shardSet
 	comparedOverview *groupstate.ShardOverview
@@ -120,6 +123,9 @@ func (s *Store) ReadShard(number uint32) (*shardstore.Shard, error) {
 		s.Log.RecordError(err)
 	} else if err != nil && s.State.GetShard(number) != nil {
 		s.markMissing(number, err)
+		if errors.Is(err, vfs.ErrUnreadable) && !slices.Contains(s.unreadable, number) {
+			s.unreadable = append(s.unreadable, number)
+		}
 	}
 	return secrets, err
 }

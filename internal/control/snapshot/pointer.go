@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 const (
@@ -32,10 +33,10 @@ type Pointer struct {
 	Links []chunkstore.Ref `cbor:"4,keyasint"`
 }
 
-// ReadPointer returns the pointer file name, or nil if it is missing or damaged.
+// ReadPointer returns the pointer file name, or nil if it is missing or damaged. The error matches vfs.ErrUnreadable for a bad block.
 func ReadPointer(chunks *chunkstore.Store, name string) (*Pointer, error) {
 	data, err := chunks.ReadPointer(name)
-	if errors.Is(err, chunkstore.ErrDamaged) {
+	if isLostForGood(err) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -50,11 +51,15 @@ func ReadPointer(chunks *chunkstore.Store, name string) (*Pointer, error) {
 	return &pointer, nil
 }
 
+func isLostForGood(err error) bool {
+	return errors.Is(err, chunkstore.ErrDamaged) && !errors.Is(err, vfs.ErrUnreadable)
+}
+
 // listChunks returns all chunks of the pointer, or only those that it names itself if the root is damaged.
 func (p *Pointer) listChunks(chunks *chunkstore.Store) ([]chunkstore.Ref, error) {
 	refs := append(slices.Clone(p.Links), p.Summary.GetRoot())
 	root, err := chunks.ReadChunk(p.Summary.GetRoot())
-	if errors.Is(err, chunkstore.ErrDamaged) {
+	if isLostForGood(err) {
 		return refs, nil
 	} else if err != nil {
 		return nil, err

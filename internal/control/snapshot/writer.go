@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 // scrubSizePerJob is the number of bytes that one job reads again.
@@ -193,7 +194,9 @@ func (w *writer) writeFiles(trees []*chunkstore.Tree, signed *signedSnapshot, li
 // writePointer first archives a later snapshot, which an older log has replaced. listing then gets the archive's name.
 func (w *writer) writePointer(signed *signedSnapshot, listing *chunkstore.Listing) error {
 	if w.saved == nil {
-		if err := archivePointer(w.chunks, func(stored Summary) bool { return stored.Anchor.Index > signed.summary.Anchor.Index }); err != nil {
+		// An unreadable file is replaced like a damaged one: signed is from the log, and has 4 signatures.
+		err := archivePointer(w.chunks, func(stored Summary) bool { return stored.Anchor.Index > signed.summary.Anchor.Index })
+		if err != nil && !errors.Is(err, vfs.ErrUnreadable) {
 			return err
 		}
 		current, err := w.chunks.ListFiles()
@@ -231,7 +234,10 @@ func (w *writer) updatePointedChunks(listing *chunkstore.Listing) error {
 		if pointer != nil {
 			w.pointedChunks[name], err = pointer.listChunks(w.chunks)
 		}
-		if err != nil {
+		if errors.Is(err, vfs.ErrUnreadable) {
+			// Any present chunk may be one of its own.
+			w.pointedChunks[name] = listing.ListChunks()
+		} else if err != nil {
 			return err
 		}
 		for _, ref := range w.pointedChunks[name] {

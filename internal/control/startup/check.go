@@ -100,8 +100,7 @@ type Check struct {
 func NewCheck(config Config) *Check {
 	c := &Check{config: config, query: Query{BootID: config.BootID}, starts: LoadStarts(config.Store)}
 	witnessed := config.Witness.LoadTag()
-	// The store is one Sync ahead after a crash between the two writes. Nothing has depended on that Sync.
-	if last, previous := config.Store.GetTags(); witnessed != 0 && (witnessed == last || witnessed == previous) {
+	if isWitnessed(config.Store, witnessed) {
 		c.proof, c.hadWitness = ProofWitness, true
 		c.startWitnessing()
 	} else {
@@ -112,15 +111,12 @@ func NewCheck(config Config) *Check {
 }
 
 func (c *Check) startWitnessing() {
-	last, _ := c.config.Store.GetTags()
-	c.config.Store.RecordError(c.config.Witness.StoreTag(last))
-	c.config.Store.ObserveTags(c.config.Witness.StoreTag)
+	attachWitness(c.config.Store, c.config.Witness)
 	c.isProven = true
 }
 
 func (c *Check) discardWitness() {
-	c.config.Store.ObserveTags(nil)
-	c.config.Store.RecordError(c.config.Witness.StoreTag(0))
+	DiscardWitness(c.config.Store, c.config.Witness)
 	c.proof, c.isProven, c.isRolledBack = "", false, true
 }
 

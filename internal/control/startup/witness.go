@@ -23,6 +23,32 @@ type Witness interface {
 	StoreTag(tag uint64) error
 }
 
+// isWitnessed accepts a store that is one Sync ahead, after a crash between the two writes. Nothing has depended on that Sync.
+func isWitnessed(store Store, witnessedTag uint64) bool {
+	last, previous := store.GetTags()
+	return witnessedTag != 0 && (witnessedTag == last || witnessedTag == previous)
+}
+
+func attachWitness(store Store, witness Witness) {
+	last, _ := store.GetTags()
+	store.RecordError(witness.StoreTag(last))
+	store.ObserveTags(witness.StoreTag)
+}
+
+// KeepWitness makes a witness that proves the store follow its next syncs, for a member that has no Check yet.
+// The store remains the last one that this machine has used, so a later NewCheck must find the same proof.
+func KeepWitness(store Store, witness Witness) {
+	if isWitnessed(store, witness.LoadTag()) {
+		attachWitness(store, witness)
+	}
+}
+
+// DiscardWitness precedes each step after which the store may lack something that the member has acknowledged.
+func DiscardWitness(store Store, witness Witness) {
+	store.ObserveTags(nil)
+	store.RecordError(witness.StoreTag(0))
+}
+
 // MemoryWitness is a Witness that ends with its process.
 type MemoryWitness struct{ tag uint64 }
 

@@ -26,7 +26,7 @@ const (
 	maxPointerSize = 16 << 20
 )
 
-// ErrDamaged is returned for a chunk or pointer file that is missing or does not match its hash.
+// ErrDamaged is returned for a chunk or pointer file that is missing or does not match its hash, and together with vfs.ErrUnreadable.
 var ErrDamaged = errors.New("the file is missing or damaged")
 
 // Store is a directory of chunks. Only ReadRange may run concurrently with another method.
@@ -48,6 +48,8 @@ func (s *Store) readFile(name string, maxSize uint64) ([]byte, error) {
 	data, err := vfs.ReadFile(s.fileSystem, s.getPath(name), int64(min(maxSize, MaxChunkSize)))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrTooLarge) {
 		return nil, fmt.Errorf("%w: %s", ErrDamaged, s.getPath(name))
+	} else if errors.Is(err, vfs.ErrUnreadable) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return data, err
 }
@@ -198,6 +200,14 @@ func (s *Store) ReadPointer(name string) ([]byte, error) {
 	return content[:size], nil
 }
 
+// RenamePointer durably renames a pointer file, without reading it.
+func (s *Store) RenamePointer(name, newName string) error {
+	if err := s.fileSystem.Rename(s.getPath(name), s.getPath(newName)); err != nil {
+		return err
+	}
+	return s.Sync()
+}
+
 // Listing is the content of a store's directory at one time.
 type Listing struct {
 	// PointerNames is sorted.
@@ -236,6 +246,14 @@ func (l *Listing) AddChunk(hash [32]byte) {
 		l.chunks = map[[32]byte]bool{}
 	}
 	l.chunks[hash] = true
+}
+
+// ListChunks returns the chunks of the listing, without their sizes.
+func (l *Listing) ListChunks() (refs []Ref) {
+	for hash := range l.chunks {
+		refs = append(refs, Ref{Hash: hash})
+	}
+	return refs
 }
 
 // RemoveGarbage deletes the temporary files of listing, and its chunks for which isUsed is false. It need not be durable.

@@ -183,6 +183,7 @@ func (k *fileKeystore) getShardRecord(shard uint32) *record {
 func (k *fileKeystore) GetSealingKeys(shard uint32) []SealingKey {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	k.reloadShardSlots(shard)
 	current := k.getShardRecord(shard)
 	keys := make([]SealingKey, 0, len(current))
 	for slotIndex := range current {
@@ -193,11 +194,10 @@ func (k *fileKeystore) GetSealingKeys(shard uint32) []SealingKey {
 	return keys
 }
 
-func (k *fileKeystore) MayHaveSealingKey(shard uint32) bool {
+func (k *fileKeystore) CountUsedSlots(shard uint32) int {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	current := k.getShardRecord(shard)
-	return current[0].state != slotEmpty || current[1].state != slotEmpty
+	return len(record{}) - k.getShardRecord(shard).countSlots(slotEmpty)
 }
 
 func (k *fileKeystore) AddSealingKey(shard uint32) (SealingKey, error) {

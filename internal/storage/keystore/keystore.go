@@ -16,7 +16,7 @@ const MaxShardCount = 4096
 
 var (
 	// ErrCorrupt is returned by Open if the member keys, the counter or the
-	// metadata are unreadable. A damaged sealing key affects only its shard.
+	// metadata are damaged. A damaged or unreadable sealing key affects only its shard.
 	ErrCorrupt = errors.New("keystore is corrupt; create a new keystore and replace the node")
 )
 
@@ -48,10 +48,10 @@ type Keystore interface {
 	SetIdentity(identity [32]byte) error
 
 	// GetSealingKeys returns the keys of shard: none, one, or two between
-	// AddSealingKey and RetainSealingKey.
+	// AddSealingKey and RetainSealingKey. It first retries a slot that Open could not read.
 	GetSealingKeys(shard uint32) []SealingKey
-	// MayHaveSealingKey reports whether a slot of shard is not empty, be it valid, damaged or unreadable.
-	MayHaveSealingKey(shard uint32) bool
+	// CountUsedSlots returns the number of keys that shard may have, including damaged and unreadable ones.
+	CountUsedSlots(shard uint32) int
 	// AddSealingKey stores and returns a random key for shard. If shard has two
 	// keys, it replaces the older one.
 	AddSealingKey(shard uint32) (SealingKey, error)

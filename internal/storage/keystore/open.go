@@ -3,8 +3,11 @@ package keystore
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
+	"syscall"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
@@ -89,7 +92,9 @@ func (k *fileKeystore) openFile() (err error) {
 		return err
 	}
 	for recordIndex, name := range [firstShardRecord]string{"metadata", "member key", "counter"} {
-		if recordIndex >= len(k.records) || k.records[recordIndex].findNewestSlot() < 0 {
+		if recordIndex < len(k.records) && k.records[recordIndex].findNewestSlot() < 0 && k.records[recordIndex].countSlots(slotUnreadable) > 0 {
+			return fmt.Errorf("read the %s: %w: %w", name, vfs.ErrUnreadable, syscall.EIO)
+		} else if recordIndex >= len(k.records) || k.records[recordIndex].findNewestSlot() < 0 {
 			return fmt.Errorf("no valid %s slot: %w", name, ErrCorrupt)
 		}
 	}
@@ -105,11 +110,13 @@ func (k *fileKeystore) readRecords() error {
 	recordCount := int((size + recordSize - 1) / recordSize)
 	buffer := make([]byte, min(recordCount, readRecordCount)*recordSize)
 	defer clear(buffer)
+	isBufferValid := false
 	for recordIndex := range recordCount {
 		if recordIndex%readRecordCount == 0 {
 			offset := getSlotOffset(recordIndex, 0)
 			clear(buffer)
-			if _, err := k.file.ReadAt(buffer[:min(int64(len(buffer)), size-offset)], offset); err != nil {
+			_, err := vfs.ReadAt(k.file, buffer[:min(int64(len(buffer)), size-offset)], offset)
+			if isBufferValid = err == nil; !isBufferValid && !errors.Is(err, vfs.ErrUnreadable) {
 				return err
 			}
 		}
@@ -117,7 +124,12 @@ func (k *fileKeystore) readRecords() error {
 		k.records = append(k.records, decoded)
 		for slotIndex := range decoded {
 			block := buffer[getSlotOffset(recordIndex%readRecordCount, slotIndex):][:vfs.BlockSize]
-			if decoded[slotIndex], err = decodeSlot(block, recordIndex); err != nil {
+			if isBufferValid {
+				decoded[slotIndex], err = decodeSlot(block, recordIndex)
+			} else if decoded[slotIndex], err = k.readSlot(recordIndex, slotIndex); errors.Is(err, vfs.ErrUnreadable) {
+				decoded[slotIndex], err = slot{state: slotUnreadable}, nil
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -125,9 +137,33 @@ func (k *fileKeystore) readRecords() error {
 	return nil
 }
 
+// readSlot reads one block, and leaves records unchanged.
+func (k *fileKeystore) readSlot(recordIndex, slotIndex int) (slot, error) {
+	defer clear(k.block[:])
+	if _, err := vfs.ReadAt(k.file, k.block[:], getSlotOffset(recordIndex, slotIndex)); err != nil && !errors.Is(err, io.EOF) {
+		return slot{}, fmt.Errorf("read keystore record %d: %w", recordIndex, err)
+	}
+	return decodeSlot(k.block[:], recordIndex)
+}
+
+// reloadShardSlots reads the unreadable slots of shard again. After an error they stay unreadable.
+func (k *fileKeystore) reloadShardSlots(shard uint32) {
+	current := k.getShardRecord(shard)
+	for slotIndex := range current {
+		if current[slotIndex].state == slotUnreadable {
+			erase.CallFrequent(func() {
+				if stored, err := k.readSlot(firstShardRecord+int(shard), slotIndex); err == nil {
+					current[slotIndex] = stored
+				}
+			})
+		}
+	}
+}
+
 // completeErasure zeroes a superseded member key and each torn slot beside a valid
 // one, because a torn erasure can leave the key readable. Of two valid sealing
-// keys, only the shard store knows which to retain.
+// keys, or beside an unreadable one, only the shard store knows which to retain.
+// Nothing depends on a member key beside a valid one, because SetMemberKeys has not returned.
 func (k *fileKeystore) completeErasure() error {
 	for recordIndex, current := range k.records {
 		newestIndex := current.findNewestSlot()

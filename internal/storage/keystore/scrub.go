@@ -4,7 +4,6 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"syscall"
 
@@ -91,11 +90,7 @@ func (k *fileKeystore) checkRecord(recordIndex int, visitDamaged func(recordInde
 }
 
 func (k *fileKeystore) isSlotStored(recordIndex, slotIndex int) (bool, error) {
-	defer clear(k.block[:])
-	if _, err := k.file.ReadAt(k.block[:], getSlotOffset(recordIndex, slotIndex)); err != nil && !errors.Is(err, io.EOF) {
-		return false, fmt.Errorf("read keystore record %d: %w", recordIndex, err)
-	}
-	stored, err := decodeSlot(k.block[:], recordIndex)
+	stored, err := k.readSlot(recordIndex, slotIndex)
 	defer clear(stored.payload[:])
 	expected := &k.records[recordIndex][slotIndex]
 	return stored.state == expected.state && stored.sequence == expected.sequence && subtle.ConstantTimeCompare(stored.payload[:], expected.payload[:]) == 1, err

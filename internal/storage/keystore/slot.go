@@ -62,6 +62,8 @@ const (
 	// slotUnknown means that the block is torn, damaged or the target of a failed
 	// write. It may contain a key.
 	slotUnknown
+	// slotUnreadable means that Open could not read the block. It may hold the newest payload, so only an update overwrites it.
+	slotUnreadable
 )
 
 type payload [checksumOffset - payloadOffset]byte
@@ -84,6 +86,15 @@ func (r *record) findNewestSlot() int {
 		return 0
 	}
 	return -1
+}
+
+func (r *record) countSlots(state slotState) (count int) {
+	for slotIndex := range r {
+		if r[slotIndex].state == state {
+			count++
+		}
+	}
+	return count
 }
 
 func getSlotOffset(recordIndex, slotIndex int) int64 {

@@ -72,7 +72,7 @@ func (m FormerMachine) EraseHeldShares(shardCount int, lostShards ...uint32) (is
 	} else if err != nil {
 		return true, err
 	}
-	if isKept = slices.ContainsFunc(lostShards, keys.MayHaveSealingKey); !isKept {
+	if isKept = slices.ContainsFunc(lostShards, func(shard uint32) bool { return keys.CountUsedSlots(shard) > 0 }); !isKept {
 		isKept, err = m.hasOtherShares(keys, shardCount)
 	}
 	for shard := range uint32(shardCount) {
@@ -101,7 +101,7 @@ func (m FormerMachine) hasOtherShares(keys keystore.Keystore, shardCount int) (b
 		}
 	}
 	for shard := uint32(shardCount); shard < keystore.MaxShardCount; shard++ {
-		if keys.MayHaveSealingKey(shard) && (shards == nil || !shards.HasNoShares(shard)) {
+		if keys.CountUsedSlots(shard) > 0 && (shards == nil || !shards.HasNoShares(shard)) {
 			return true, nil
 		}
 	}

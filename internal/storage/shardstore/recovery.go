@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -58,9 +59,7 @@ func (s *Store) openDirectory() error {
 			continue
 		}
 		shardFileNames = append(shardFileNames, name)
-		keys := s.keys.GetSealingKeys(shard)
-		clear(keys)
-		if isTemporary || len(keys) > 1 {
+		if isTemporary || s.keys.CountUsedSlots(shard) > 1 {
 			s.needsRecovery[shard] = true
 		}
 	}
@@ -75,16 +74,24 @@ func (s *Store) openDirectory() error {
 	return s.fileSystem.SyncDirectory(s.directory)
 }
 
-// bindIdentity verifies the identity file. If that is missing or damaged, it
+// bindIdentity verifies the identity file. If that is missing, damaged or unreadable, it
 // verifies the headers of shardFileNames instead and writes a new identity file.
 func (s *Store) bindIdentity(shardFileNames []string) error {
-	if isIntact, err := s.verifyHeader(identityFileName); isIntact || err != nil {
-		return err
+	isIntact, identityErr := s.verifyHeader(identityFileName)
+	if isIntact || identityErr != nil && !errors.Is(identityErr, vfs.ErrUnreadable) {
+		return identityErr
 	}
+	hasIntactHeader := false
 	for _, name := range shardFileNames {
-		if _, err := s.verifyHeader(name); err != nil {
+		isIntact, err := s.verifyHeader(name)
+		if err != nil && !errors.Is(err, vfs.ErrUnreadable) {
 			return err
 		}
+		hasIntactHeader, identityErr = hasIntactHeader || isIntact, cmp.Or(identityErr, err)
+	}
+	// The unreadable files may be another node's.
+	if identityErr != nil && !hasIntactHeader && len(shardFileNames) > 0 {
+		return identityErr
 	}
 	return vfs.ReplaceFile(s.fileSystem, filepath.Join(s.directory, identityFileName), s.header)
 }
@@ -100,7 +107,7 @@ func (s *Store) verifyHeader(name string) (isIntact bool, err error) {
 	}
 	defer file.Close()
 	header := make([]byte, headerSize)
-	count, err := file.ReadAt(header, 0)
+	count, err := vfs.ReadAt(file, header, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return false, err
 	}
@@ -123,13 +130,12 @@ func (s *Store) recoverFailedSave(shard uint32) error {
 	if err := s.recoverShard(shard); err != nil {
 		return fmt.Errorf("recover shard %d: %w", shard, err)
 	}
-	delete(s.needsRecovery, shard)
 	return nil
 }
 
 // recoverShard reduces shard to one durable file and its key. It allocates no
 // block, so it succeeds on a full disk. If no file opens it erases no key, because
-// the directory that the keys belong to may be mounted again.
+// the directory that the keys belong to may be mounted again, or a block become readable.
 func (s *Store) recoverShard(shard uint32) error {
 	path := s.getPath(shard)
 	temporaryPath := path + vfs.TemporarySuffix
@@ -153,7 +159,11 @@ func (s *Store) recoverShard(shard uint32) error {
 	if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
 		return err
 	}
-	return s.keys.RetainSealingKey(shard, *key)
+	if err := s.keys.RetainSealingKey(shard, *key); err != nil {
+		return err
+	}
+	delete(s.needsRecovery, shard)
+	return nil
 }
 
 // findDurableKey syncs the file at path and returns the key that opens its content

@@ -22,7 +22,7 @@ var (
 	// ErrNotFound is returned by Load if the shard has no file.
 	ErrNotFound = errors.New("shard file not found")
 	// ErrCorrupt is returned by Load if the shard's file is damaged or its sealing
-	// key is erased. Other shards are not affected, and Save replaces the file.
+	// key is erased. It also matches vfs.ErrUnreadable if a later Load may read either. Other shards are not affected, and Save replaces the file.
 	ErrCorrupt = errors.New("shard file is corrupt or outdated")
 	// ErrIdentityMismatch is returned by Open for another node's directory.
 	ErrIdentityMismatch = errors.New("the data directory belongs to another node; configure this node's directory or an empty one")
@@ -39,7 +39,7 @@ type Store struct {
 	header     []byte
 
 	mutex sync.Mutex
-	// needsRecovery holds the shards whose last Save failed.
+	// needsRecovery holds the shards whose last Save failed, until one of their files opens.
 	needsRecovery map[uint32]bool
 	// sealedFiles holds, for RestoreFile, the last file of each shard that was stored or has opened. Its sealing key erases it like the one on disk.
 	sealedFiles map[uint32][]byte
@@ -59,7 +59,7 @@ func ParseFileName(name string) (shard uint32, isShardFile bool) {
 func (s *Store) getPath(shard uint32) string { return filepath.Join(s.directory, GetFileName(shard)) }
 
 // Load returns the durable content of shard, which the caller erases after use.
-// An I/O error is neither ErrNotFound nor ErrCorrupt.
+// An I/O error other than vfs.ErrUnreadable is neither ErrNotFound nor ErrCorrupt.
 func (s *Store) Load(shard uint32) (*Shard, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -93,6 +93,7 @@ func (s *Store) Save(shard uint32, content *Shard) error {
 		s.needsRecovery[shard] = true
 		return fmt.Errorf("save shard %d in %s: %w", shard, s.directory, err)
 	}
+	delete(s.needsRecovery, shard)
 	return nil
 }
 
@@ -138,7 +139,7 @@ func (s *Store) readShard(shard uint32, path string) (*Shard, keystore.SealingKe
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, noKey, ErrNotFound
-	case errors.Is(err, vfs.ErrTooLarge):
+	case errors.Is(err, vfs.ErrTooLarge), errors.Is(err, vfs.ErrUnreadable):
 		return nil, noKey, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	case err != nil:
 		return nil, noKey, err
@@ -161,6 +162,9 @@ func (s *Store) unsealFile(shard uint32, file []byte) (*Shard, keystore.SealingK
 	}
 	if _, err := decodeHeader(file); err != nil {
 		return nil, noKey, err
+	}
+	if s.keys.CountUsedSlots(shard) > len(keys) {
+		return nil, noKey, fmt.Errorf("%w: its sealing key is damaged, or %w", ErrCorrupt, vfs.ErrUnreadable)
 	}
 	return nil, noKey, fmt.Errorf("%w: none of the %d stored sealing keys opens it", ErrCorrupt, len(keys))
 }

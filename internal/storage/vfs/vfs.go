@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 )
 
 // BlockSize is the unit in bytes that an interrupted write can destroy.
@@ -25,6 +26,9 @@ var (
 	ErrUnlinked = errors.New("the open file was removed, moved or replaced")
 	// ErrRemoved is the case of ErrUnlinked in which the file has no name left, so that closing it deletes its data.
 	ErrRemoved = fmt.Errorf("%w, and has no other name", ErrUnlinked)
+	// ErrUnreadable is returned by ReadAt and ReadFile for a bad block. The content may become readable
+	// again, so it permits a repair, but no erasure of anything that the content would have needed.
+	ErrUnreadable = errors.New("the device cannot read a block")
 	// ErrTooLarge is returned by ReadFile for a file longer than maxSize.
 	ErrTooLarge = errors.New("file exceeds the size limit")
 )
@@ -93,6 +97,16 @@ func Reload(file File) error {
 	return file.DropCache()
 }
 
+// ReadAt is file.ReadAt. It adds ErrUnreadable to an EIO that a second read repeats.
+func ReadAt(file File, data []byte, offset int64) (count int, err error) {
+	if count, err = file.ReadAt(data, offset); errors.Is(err, syscall.EIO) {
+		if _, secondErr := file.ReadAt(data, offset); errors.Is(secondErr, syscall.EIO) {
+			return count, fmt.Errorf("%w: %w", ErrUnreadable, err)
+		}
+	}
+	return count, err
+}
+
 // ReadFile returns the content of path, or ErrTooLarge if it exceeds maxSize bytes.
 func ReadFile(fileSystem FS, path string, maxSize int64) ([]byte, error) {
 	file, err := fileSystem.OpenFile(path)
@@ -108,7 +122,7 @@ func ReadFile(fileSystem FS, path string, maxSize int64) ([]byte, error) {
 		return nil, fmt.Errorf("%s has %d bytes, maximum %d: %w", path, size, maxSize, ErrTooLarge)
 	}
 	data := make([]byte, size)
-	if _, err := file.ReadAt(data, 0); err != nil {
+	if _, err := ReadAt(file, data, 0); err != nil {
 		return nil, err
 	}
 	return data, nil

@@ -51,6 +51,7 @@ type faultState struct {
 	errorCountdown     int
 	scheduledError     error
 	injectError        func(Operation, string) error
+	unreadableBlocks   map[blockAddress]bool
 }
 
 // SchedulePowerLoss lets successCount more mutations complete and cuts the power
@@ -119,7 +120,7 @@ func (f *FS) Restart() {
 	defer f.mutex.Unlock()
 	f.processID++
 	clear(f.lockedPaths)
-	f.faults = faultState{isFull: f.faults.isFull, injectError: f.faults.injectError}
+	f.faults = faultState{isFull: f.faults.isFull, injectError: f.faults.injectError, unreadableBlocks: f.faults.unreadableBlocks}
 }
 
 // GetOperationCount returns how many operations of one kind were started.

@@ -3,6 +3,7 @@ package memfs
 import (
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
@@ -43,6 +44,9 @@ func (f *file) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		if offset < 0 {
 			return fs.ErrInvalid
 		}
+		if f.hasUnreadableBlock(offset, len(buffer)) {
+			return syscall.EIO
+		}
 		count = f.node.readAt(buffer, offset)
 		return nil
 	}, nil)
@@ -60,6 +64,7 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 	writeData := func() error {
 		count = f.node.writeAt(data, offset, !fileSystem.faults.isFull)
 		fileSystem.recordWrite(f.path, offset, data[:count])
+		f.remapBlocks(offset, count)
 		if count < len(data) {
 			return errNoSpace
 		}
