@@ -37,7 +37,7 @@ func (n *node) resolveMissingFiles() error {
 	loss := n.files.RepairFiles()
 	switch cause := n.files.CheckPaths(); {
 	case cause == nil:
-		if err := errors.Join(loss.Keystore, n.files.EraseRescueCopy()); err != nil {
+		if err := n.files.EraseRedundantCopy(loss); err != nil {
 			return err
 		}
 	case n.files.HasFilesAtPaths():

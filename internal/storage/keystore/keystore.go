@@ -68,6 +68,8 @@ type Keystore interface {
 
 	// RepairFile follows an error. It scrubs every record, and completes an interrupted erasure as Open does.
 	RepairFile() error
+	// CheckReadable returns vfs.ErrUnreadable while a slot that Open could not read has been neither read nor written.
+	CheckReadable() error
 	// CheckLinked returns vfs.ErrUnlinked if the file is no longer at its path.
 	CheckLinked() error
 

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 func (k *fileKeystore) ScrubRecords(shards []uint32) error {
@@ -59,6 +61,15 @@ func (k *fileKeystore) RepairFile() error {
 
 func (k *fileKeystore) CheckLinked() error {
 	return k.useOpenFile(func() error { return k.file.CheckLinked() })
+}
+
+func (k *fileKeystore) CheckReadable() error {
+	return k.useOpenFile(func() error {
+		if index := slices.IndexFunc(k.records, func(r *record) bool { return r.countSlots(slotUnreadable) > 0 }); index >= 0 {
+			return fmt.Errorf("read record %d of the keystore in %s: %w", index, k.directory, vfs.ErrUnreadable)
+		}
+		return nil
+	})
 }
 
 // rewriteSlot durably writes a slot of records. Unlike writeSlot, it keeps the key in memory if that fails.

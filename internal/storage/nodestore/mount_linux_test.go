@@ -57,3 +57,24 @@ func TestRescueCopyIsNotRestoredBelowAnEmptyMountPoint(t *testing.T) {
 	n.startProcess()
 	n.requireEpoch(1)
 }
+
+func TestRescueCopyStaysUntilTheReturnedFilesAreRepaired(t *testing.T) {
+	const volumeSize = 8 << 20
+	n := newTestNode(t)
+	n.killProcess()
+	n.remountDirectory("data", volumeSize)
+	n.startProcess()
+	movedPath := n.getPath("data/moved")
+	require.NoError(t, os.Rename(n.getPath(shardsPath), movedPath))
+	n.rescueFiles()
+	require.NoError(t, os.Rename(movedPath, n.getPath(shardsPath)))
+	n.removePaths(shardPath)
+	require.ErrorIs(t, os.WriteFile(n.getPath("data/filler"), make([]byte, volumeSize), 0o600), unix.ENOSPC)
+	require.NoError(t, n.CheckPaths())
+	require.ErrorIs(t, n.EraseRedundantCopy(n.RepairFiles()), unix.ENOSPC)
+
+	n.killProcess()
+	n.removePaths("data/filler")
+	n.startProcess()
+	n.requireEpoch(1)
+}

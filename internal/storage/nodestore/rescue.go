@@ -162,6 +162,15 @@ func (f *Files) ReduceRescueCopy(loss Loss) error {
 	return eraseParts(f.copyDirectory, keystorePartName, dataPartName)
 }
 
+// EraseRedundantCopy follows RepairFiles at paths that lead to the held files again. It returns nil if the stores may open.
+// While that repair fails, the rescue copy may have the only durable copy of a file, so it stays.
+func (f *Files) EraseRedundantCopy(loss Loss) error {
+	if _, err := os.Stat(f.copyDirectory); !errors.Is(err, fs.ErrNotExist) && loss.GetError() != nil {
+		return loss.GetError()
+	}
+	return errors.Join(loss.Keystore, f.EraseRescueCopy())
+}
+
 // EraseRescueCopy durably erases the copy, if there is one.
 func (f *Files) EraseRescueCopy() error {
 	clear(f.rescuedParts)

@@ -50,17 +50,28 @@ func (c Config) openOrRestoreKeystore() (keystore.Keystore, error) {
 	return c.openKeystore(c.KeystoreDirectory)
 }
 
-// openPart returns nil if the part is absent or corrupt.
+// openPart returns nil if the part is absent or corrupt. It refuses one with an unreadable key, which the restoration would lose.
 func (c Config) openPart(copyDirectory, partName string) (keystore.Keystore, error) {
 	keys, err := c.openKeystore(filepath.Join(copyDirectory, partName))
 	if isKeystoreLost(err) {
 		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return keys, err
+	if err := keys.CheckReadable(); err != nil {
+		return nil, errors.Join(err, keys.Close())
+	}
+	return keys, nil
 }
 
 // openLaterKeystore returns the rescue copy of present, or nil if there is none or present was written after it.
 func (c Config) openLaterKeystore(present keystore.Keystore) (keystore.Keystore, error) {
+	// The keys and the counter of present decide which rescued files are outdated, and get erased.
+	if _, err := os.Stat(filepath.Join(c.getCopyDirectory(present), dataPartName)); err == nil {
+		if err := present.CheckReadable(); err != nil {
+			return nil, err
+		}
+	}
 	rescued, err := c.openPart(c.getCopyDirectory(present), keystorePartName)
 	// A shard can get a new sealing key without a change of the counter, so the rescue copy wins a tie.
 	if rescued != nil && rescued.GetCounter() < present.GetCounter() {
