@@ -10,22 +10,28 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/mounttest"
 )
 
-// remountDirectory moves the files of a stopped node's directory to a new tmpfs at the same path.
-func (n *testNode) remountDirectory(name string, size int) {
+const volumeSize = 8 << 20
+
+// newNodeWithVolume returns a running node whose directory name is a tmpfs of volumeSize bytes.
+func newNodeWithVolume(t *testing.T, name string) *testNode {
+	n := newTestNode(t)
+	n.killProcess()
 	source := n.renameAway(name)
 	require.NoError(n, os.Mkdir(n.getPath(name), 0o700))
-	mounttest.MountTmpfs(n.T, n.getPath(name), size)
+	mounttest.MountTmpfs(n.T, n.getPath(name), volumeSize)
 	require.NoError(n, os.CopyFS(n.getPath(name), os.DirFS(source)))
 	n.Cleanup(n.killProcess)
+	n.startProcess()
+	return n
+}
+
+func (n *testNode) fillDataVolume() {
+	require.ErrorIs(n, os.WriteFile(n.getPath("data/filler"), make([]byte, volumeSize), 0o600), unix.ENOSPC)
 }
 
 func TestDamagedLogIsRestoredOnAFullVolume(t *testing.T) {
-	const volumeSize = 8 << 20
-	n := newTestNode(t)
-	n.killProcess()
-	n.remountDirectory("data", volumeSize)
-	n.startProcess()
-	require.ErrorIs(t, os.WriteFile(n.getPath("data/filler"), make([]byte, volumeSize), 0o600), unix.ENOSPC)
+	n := newNodeWithVolume(t, "data")
+	n.fillDataVolume()
 	for _, name := range []string{logPath, logCopyPath} {
 		file, err := os.OpenFile(n.getPath(name), os.O_WRONLY, 0)
 		require.NoError(t, err)
@@ -39,11 +45,7 @@ func TestDamagedLogIsRestoredOnAFullVolume(t *testing.T) {
 }
 
 func TestRescueCopyIsNotRestoredBelowAnEmptyMountPoint(t *testing.T) {
-	const volumeSize = 1 << 20
-	n := newTestNode(t)
-	n.killProcess()
-	n.remountDirectory("keystore", volumeSize)
-	n.startProcess()
+	n := newNodeWithVolume(t, "keystore")
 	require.NoError(t, unix.Unmount(n.config.KeystoreDirectory, unix.MNT_DETACH))
 	n.rescueFiles()
 	n.killProcess()
@@ -52,24 +54,20 @@ func TestRescueCopyIsNotRestoredBelowAnEmptyMountPoint(t *testing.T) {
 	require.ErrorIs(t, err, ErrKeystore)
 	require.Equal(t, files, listFiles(n.root))
 
-	// The cleanup of remountDirectory unmounts this volume.
+	// The cleanup of newNodeWithVolume unmounts this volume.
 	require.NoError(t, unix.Mount("tmpfs", n.config.KeystoreDirectory, "tmpfs", 0, ""))
 	n.startProcess()
 	n.requireEpoch(1)
 }
 
 func TestRescueCopyStaysUntilTheReturnedFilesAreRepaired(t *testing.T) {
-	const volumeSize = 8 << 20
-	n := newTestNode(t)
-	n.killProcess()
-	n.remountDirectory("data", volumeSize)
-	n.startProcess()
+	n := newNodeWithVolume(t, "data")
 	movedPath := n.getPath("data/moved")
 	require.NoError(t, os.Rename(n.getPath(shardsPath), movedPath))
 	n.rescueFiles()
 	require.NoError(t, os.Rename(movedPath, n.getPath(shardsPath)))
 	n.removePaths(shardPath)
-	require.ErrorIs(t, os.WriteFile(n.getPath("data/filler"), make([]byte, volumeSize), 0o600), unix.ENOSPC)
+	n.fillDataVolume()
 	require.NoError(t, n.CheckPaths())
 	require.ErrorIs(t, n.EraseRedundantCopy(n.RepairFiles()), unix.ENOSPC)
 
