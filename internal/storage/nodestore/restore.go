@@ -64,7 +64,7 @@ func (c Config) openPart(copyDirectory, partName string) (keystore.Keystore, err
 	return keys, nil
 }
 
-// openLaterKeystore returns the rescue copy of present, or nil if there is none or present was written after it.
+// openLaterKeystore returns the rescue copy of present, or nil if there is none or present was written after it. It merges a reduced copy into present.
 func (c Config) openLaterKeystore(present keystore.Keystore) (keystore.Keystore, error) {
 	// The keys and the counter of present decide which rescued files are outdated, and get erased.
 	if _, err := os.Stat(filepath.Join(c.getCopyDirectory(present), dataPartName)); err == nil {
@@ -72,12 +72,35 @@ func (c Config) openLaterKeystore(present keystore.Keystore) (keystore.Keystore,
 			return nil, err
 		}
 	}
-	rescued, err := c.openPart(c.getCopyDirectory(present), keystorePartName)
-	// A shard can get a new sealing key without a change of the counter, so the rescue copy wins a tie.
+	rescued, err := c.openLaterPart(present, keystorePartName)
+	if rescued != nil || err != nil {
+		return rescued, err
+	}
+	return nil, c.mergeMemberKey(present)
+}
+
+func (c Config) openLaterPart(present keystore.Keystore, partName string) (keystore.Keystore, error) {
+	rescued, err := c.openPart(c.getCopyDirectory(present), partName)
+	// A key can change without a change of the counter, so the rescue copy wins a tie.
 	if rescued != nil && rescued.GetCounter() < present.GetCounter() {
 		return nil, rescued.Close()
 	}
 	return rescued, err
+}
+
+// mergeMemberKey gives present the member keys and the counter of a later reduced copy. Repair replaces each shard whose sealing key is outdated.
+func (c Config) mergeMemberKey(present keystore.Keystore) error {
+	rescued, err := c.openLaterPart(present, memberKeyPartName)
+	if rescued == nil {
+		return err
+	}
+	current, pending := rescued.GetMemberKeys()
+	defer clear(current)
+	defer clear(pending)
+	if err = present.SetMemberKeys(current, pending); err == nil {
+		err = present.SetCounter(rescued.GetCounter())
+	}
+	return errors.Join(err, rescued.Close())
 }
 
 // openOnlyKeystore returns the keystore of the only rescue copy that has one, or nil.
