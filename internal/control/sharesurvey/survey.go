@@ -102,7 +102,7 @@ func (s *Survey) recordFile(number uint32, holder seat.Index, file *File) {
 	}
 }
 
-// GetResult covers the seats that have described all their files.
+// GetResult covers the seats that have described all their files. All of them count for a shard that is declared lost.
 func (s *Survey) GetResult() *recovery.ShareSurvey {
 	result := &recovery.ShareSurvey{Holders: slices.Clone(s.followers)}
 	var surveyed seat.Set
@@ -114,6 +114,10 @@ func (s *Survey) GetResult() *recovery.ShareSurvey {
 	for number, claimants := range s.claimants {
 		if (claimants & surveyed).GetSize() >= seat.Threshold {
 			result.Holders[number] = claimants
+		}
+		// The operators have given up a lost shard, so it needs no silent member. A record would show that it has 4 shares again.
+		if s.shareStore.State.Shards[number].IsLost() && len(s.tailRecords[uint32(number)]) == 0 {
+			result.Holders[number] = seat.Full
 		}
 		result.Holders[number] &= surveyed
 	}
