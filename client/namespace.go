@@ -18,7 +18,7 @@ type defaultNamespace struct {
 	name string
 	// isExplicit means that name is Profile.Namespace.
 	isExplicit bool
-	// nextVersion is 0 unless the profile's topology lacks the credential. It is then the version that follows that topology.
+	// nextVersion is 0 unless the profile's topology lacks the credential. It is then the version of the order that follows that topology.
 	nextVersion uint64
 	// mayPrecedeApproval means that nextVersion is set in a fleet with several operators, where the earlier releases
 	// wrote a profile before the approval of its credential. Any namespace may have been that credential's only one.
@@ -44,7 +44,7 @@ func (d *defaultNamespace) readProfile(profile *Profile, signed *topology.Signed
 	}
 	credential := signed.FindCredential(profile.CredentialID)
 	if d.name = normalizeNamespace(credential.GetOnlyNamespace()); credential == nil {
-		d.nextVersion, d.mayPrecedeApproval = signed.Version+1, !signed.Operators.IsZero()
+		d.nextVersion, d.mayPrecedeApproval = signed.DraftSuccessor().Version, !signed.Operators.IsZero()
 	}
 	d.needsTopology.Store(d.name != "" || credential == nil)
 }
