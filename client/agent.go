@@ -142,7 +142,8 @@ func (a *Agent) Sign(ctx context.Context, message *dilmunv1.SignRequest) (*dilmu
 
 // SignBatch implements dilmunv1connect.KeyServiceHandler.
 func (a *Agent) SignBatch(ctx context.Context, message *dilmunv1.SignBatchRequest) (*dilmunv1.SignBatchResponse, error) {
-	results, err := a.client.signRequests(ctx, len(message.GetRequests()), func(index int) (*auth.Request, error) {
+	getKeyID := func(index int) string { return message.GetRequests()[index].GetKeyId() }
+	results, err := a.client.signRequests(ctx, len(message.GetRequests()), getKeyID, func(index int) (*auth.Request, error) {
 		return a.parseRequest(ctx, auth.Sign, message.GetRequests()[index])
 	})
 	if err = cmp.Or(err, ctx.Err()); err != nil {

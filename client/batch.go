@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
@@ -35,32 +36,48 @@ type SignResult struct {
 // its own start. After overloaded or no_quorum, the group's remaining inputs get the
 // same error. The error of the call is not nil only for an invalid number of inputs.
 func (c *Client) SignBatch(ctx context.Context, inputs []SignInput) ([]SignResult, error) {
-	return c.signRequests(ctx, len(inputs), func(index int) (*auth.Request, error) {
+	return c.signRequests(ctx, len(inputs), func(index int) string { return inputs[index].KeyID }, func(index int) (*auth.Request, error) {
 		return c.newSignRequest(inputs[index].KeyID, inputs[index].Message, inputs[index].SignOptions)
 	})
 }
 
-// signRequests is SignBatch for the count results of newRequest.
-func (c *Client) signRequests(ctx context.Context, count int, newRequest func(index int) (*auth.Request, error)) ([]SignResult, error) {
+// signRequests is SignBatch for the count results of newRequest, which may wait for an owner.
+func (c *Client) signRequests(ctx context.Context, count int, getKeyID func(index int) string, newRequest func(index int) (*auth.Request, error)) ([]SignResult, error) {
 	if count == 0 || count > MaxBatchSize {
 		return nil, apierror.New(apierror.InvalidArgument, "the batch has %d inputs, expected 1 to %d", count, MaxBatchSize)
 	}
-	results, refusals := make([]SignResult, count), map[uint16]error{}
-	for index := 0; index < count; {
-		requests := make([]*auth.Request, count)
-		for start := time.Now(); index < count && time.Since(start) < maxApprovalTime; index++ {
-			if err := ctx.Err(); err != nil {
-				results[index].Err = err
-			} else if request, err := newRequest(index); err != nil {
-				results[index].Err = err
-			} else if results[index].Err = refusals[request.KeyID.Group]; results[index].Err == nil {
-				requests[index] = request
-			}
-		}
-		c.signApprovedRequests(ctx, requests, results)
-		for i, request := range requests {
+	results, refusals, approved := make([]SignResult, count), map[uint16]error{}, make([]*auth.Request, count)
+	signRound := func() {
+		c.signApprovedRequests(ctx, approved, results)
+		for i, request := range approved {
 			if request != nil && admission.IsGroupRefusal(results[i].Err) {
 				refusals[request.KeyID.Group] = results[i].Err
+			}
+		}
+		clear(approved)
+	}
+	findRefusal := func(index int) error {
+		if len(refusals) > 0 {
+			if id, err := keyid.Parse(getKeyID(index)); err == nil {
+				return refusals[id.Group]
+			}
+		}
+		return nil
+	}
+	for index := 0; index < count; signRound() {
+		for start := time.Now(); index < count && time.Since(start) < maxApprovalTime; index++ {
+			if results[index].Err = cmp.Or(ctx.Err(), findRefusal(index)); results[index].Err != nil {
+				continue
+			}
+			// The approved inputs would expire while this owner is silent.
+			signed := make(chan struct{})
+			timer := time.AfterFunc(maxApprovalTime-time.Since(start), func() { signRound(); close(signed) })
+			request, err := newRequest(index)
+			if !timer.Stop() {
+				<-signed
+			}
+			if results[index].Err = cmp.Or(err, findRefusal(index)); results[index].Err == nil {
+				approved[index] = request
 			}
 		}
 	}

@@ -32,7 +32,10 @@ export class SocketAgent implements Connector {
           response.destroy();
           reject(new DilmunError("unavailable", `it does not serve ${FRAMES_PROTOCOL}, so upgrade it to this release`));
         })
-        .on("upgrade", (_, socket: Socket) => {
+        .on("upgrade", (_, socket: Socket, head: Buffer) => {
+          // A shutdown frame can arrive together with the answer. It must wait until the caller has set its handlers.
+          socket.pause().unshift(head);
+          setImmediate(() => socket.resume());
           keepReadingAfterPeerClose(socket);
           const stream = new FrameStream(socket, socket, () => socket.destroy());
           socket.on("close", () => stream.onClose(new Error("it closed the connection")));

@@ -43,3 +43,26 @@ test("a write after the agent's exit loses neither its last answer nor its shutd
   void receiveRequest().then((successor) => successor.write(encodeResponse(2, 200)));
   for (const { keys } of await Promise.all([answeredCall, unreadCall])) assert.deepEqual(keys, []);
 });
+
+test("a shutdown frame that arrives with the upgrade sends the call to the successor", async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), "dilmun-sdk-"));
+  const server = createServer().listen(join(directory, "agent.sock"));
+  const channel = new Channel(new SocketAgent(join(directory, "agent.sock")), 60_000);
+  context.after(async () => {
+    channel.close();
+    server.close();
+    await rm(directory, { recursive: true });
+  });
+  const answer = Buffer.from(
+    `HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: ${FRAMES_PROTOCOL}\r\n\r\n`,
+  );
+  let connectionCount = 0;
+  server.on("upgrade", (_, socket: Socket) => {
+    context.after(() => void socket.destroy());
+    socket.on("error", () => {});
+    if (connectionCount++ === 0) socket.end(Buffer.concat([answer, encodeResponse(0, 503, Array(8).fill(0))]));
+    else socket.on("data", (frame: Buffer) => socket.write(encodeResponse(frame.readUInt32BE(4), 200))).write(answer);
+  });
+  const { keys } = await channel.callMethod(KeyService.method.createKeys, {}, { isIdempotent: false });
+  assert.deepEqual(keys, []);
+});
