@@ -29,7 +29,7 @@ const (
 // exampleLabel is the label with which the examples create their keys.
 const exampleLabel = "example-user"
 
-// cluster is one group of real processes, with the keys of the examples.
+// cluster is a fleet of real processes, with the keys of the examples.
 type cluster struct {
 	*localcluster.Cluster
 	vault *client.Client
@@ -38,7 +38,9 @@ type cluster struct {
 	binaryDirectory string
 }
 
-func startCluster(t *testing.T) *cluster {
+func startCluster(t *testing.T) *cluster { return startClusterWithNodes(t, 7) }
+
+func startClusterWithNodes(t *testing.T, nodeCount int) *cluster {
 	require.DirExists(t, typeScriptExamples, "build the TypeScript SDK first, or use ./run")
 	c := &cluster{keys: map[client.Scheme]*client.Key{}, binaryDirectory: t.TempDir()}
 	runCommand(t, exec.Command("go", "build", "-C", "../..", "-o", c.binaryDirectory, "./cmd/dilmun"))
@@ -47,7 +49,7 @@ func startCluster(t *testing.T) *cluster {
 	var err error
 	c.Cluster, err = localcluster.StartCluster(t.Context(), localcluster.Options{
 		Directory: filepath.Join(t.TempDir(), "cluster"), Executable: filepath.Join(c.binaryDirectory, "dilmun"),
-		Settings: topology.Settings{ShardSize: 16, SpareShards: 1},
+		NodeCount: nodeCount, Settings: topology.Settings{ShardSize: 16, SpareShards: 1},
 	})
 	if c.Cluster != nil {
 		t.Cleanup(func() { assert.NoError(t, c.StopNodes(context.Background())) })

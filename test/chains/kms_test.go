@@ -29,14 +29,14 @@ import (
 
 const accessKeyID, secretAccessKey = "AKIDEXAMPLE", "example/secret+key"
 
-// startKMS returns the loopback endpoint of a new agent.
-func (c *cluster) startKMS(t *testing.T) string {
+// startAgent returns the socket and the loopback KMS endpoint of a new agent.
+func (c *cluster) startAgent(t *testing.T, profilePath string, flags ...string) (socketPath, endpoint string) {
 	directory := t.TempDir()
 	require.NoError(t, os.Chmod(directory, 0o700))
 	path := filepath.Join(directory, "credentials")
 	require.NoError(t, os.WriteFile(path, []byte("[default]\naws_access_key_id = "+accessKeyID+"\naws_secret_access_key = "+secretAccessKey+"\n"), 0o600))
-	agent := exec.CommandContext(t.Context(), filepath.Join(c.binaryDirectory, "dilmun"), "agent", "--json", "--profile", c.GetProfilePath(),
-		"--socket", filepath.Join(directory, "agent.sock"), "--kms-listen", "127.0.0.1:0", "--kms-credentials", path)
+	socketPath = filepath.Join(directory, "agent.sock")
+	agent := c.buildCommand(t, profilePath, append([]string{"agent", "--socket", socketPath, "--kms-listen", "127.0.0.1:0", "--kms-credentials", path}, flags...)...)
 	output, err := agent.StdoutPipe()
 	require.NoError(t, err)
 	agent.Stderr = t.Output()
@@ -46,13 +46,14 @@ func (c *cluster) startKMS(t *testing.T) string {
 		Address string `json:"kms_address"`
 	}
 	require.NoError(t, json.NewDecoder(output).Decode(&started))
-	return "http://" + started.Address
+	return socketPath, "http://" + started.Address
 }
 
 func TestUnmodifiedAWSClientsSignThroughTheAgent(t *testing.T) {
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
 	c := startCluster(t)
-	ctx, endpoint, message := t.Context(), c.startKMS(t), []byte("transfer")
+	_, endpoint := c.startAgent(t, c.GetProfilePath())
+	ctx, message := t.Context(), []byte("transfer")
 	openClient := func(secret string) *kms.Client {
 		return kms.New(kms.Options{Region: "eu-west-1", BaseEndpoint: &endpoint, Credentials: credentials.NewStaticCredentialsProvider(accessKeyID, secret, "")})
 	}
