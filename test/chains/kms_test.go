@@ -101,7 +101,7 @@ func TestUnmodifiedAWSClientsSignThroughTheAgent(t *testing.T) {
 		_, err = c.vault.ScheduleDeletion(ctx, key.ID, time.Hour, nil)
 		require.NoError(t, err)
 		_, err = service.Sign(ctx, input)
-		require.ErrorAs(t, err, new(*types.DisabledException))
+		require.ErrorAs(t, err, new(*types.KMSInvalidStateException))
 		record, err := service.DescribeKey(ctx, &kms.DescribeKeyInput{KeyId: name})
 		require.NoError(t, err)
 		require.Equal(t, [3]any{key.ID, types.KeyStatePendingDeletion, types.KeySpecEccNistEdwards25519}, [3]any{*record.KeyMetadata.KeyId, record.KeyMetadata.KeyState, record.KeyMetadata.KeySpec})
