@@ -914,3 +914,6 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | --- | --- | --- |
 | eae339fb | `TestHealthyNodeExportsEverySeriesOfTheAlertRules` requires of the right side of a join only the labels of `group_left`, which the left side then need not have. | The joins were separate records before, with the same requirements. |
 | fc0300d5 | `TestEachDifferenceHasItsOwnApprovers` reads the approvers from `ListChanges`. | No assertion changed. |
+| 1ede5695 | `TestEmptyNamesAreAcceptedOutsideKeyDefinitions` no longer accepts an empty `namespace` in `ListKeys`. The independent checker compares a JSON error's `retryable` with its code alone. | Both asserted the former wrong behaviour. A new test requires the refusal, and the checker still repeats each unknown outcome. |
+| c12b9810 | The fixture test reads the lone member's record through `GetKey`, as an unconfirmed one. The placement mock publishes its keys to the ring. | One node gives no record without a quorum now. No assertion changed. |
+| "Change the KMS test to expect the exception of a pending deletion" | `Sign` must give `KMSInvalidStateException` there, instead of `DisabledException`. | It asserted the wrong exception. `TestSignReportsTheKeyStateAsKMSDoes` covers both. |
