@@ -186,6 +186,11 @@ func (c *fleetSubmitCommand) Run(ctx context.Context, app *application) error {
 		text = fmt.Sprintf("The waiting nodes %v have stored the order, and `dilmun status` shows what else they wait for:", nodes)
 	}
 	text += "\n- " + strings.Join(changes, "\n- ")
+	for _, credential := range review.Base.Credentials {
+		if review.Draft.FindCredential(credential.ID) == nil {
+			text += "\n" + describeRestoration(&credential)
+		}
+	}
 	if !slices.EqualFunc(previousNodes, session.Manifest.Nodes, func(a, b provision.ManifestNode) bool { return a.Certificate == b.Certificate }) {
 		text += "\nCopy manifest.json to the machines of those nodes, and run `dilmun node install` there."
 	}

@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
@@ -20,19 +21,36 @@ func (c *fleetReplaceCACommand) Run(ctx context.Context, session *operatorSessio
 	if err := session.applyRootFlag(c.Root); err != nil {
 		return err
 	}
-	if err := session.ReplaceAuthority(); err != nil {
+	err := session.ReplaceAuthority()
+	if err == nil || errors.Is(err, provision.ErrNeedsApproval) {
+		session.reportUncertifiedNodes()
+	}
+	if err != nil {
 		return err
 	}
 	return session.pushOrder(ctx, object{}, "The new CA is trusted beside the old one. Copy manifest.json to each host and run `dilmun node install` there; no restart is needed. "+
 		"Then run `dilmun fleet retire-ca`.")
 }
 
+func (s *operatorSession) reportUncertifiedNodes() {
+	if nodes := s.ListUncertifiedNodes(); len(nodes) > 0 {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: manifest.json has no certificate of the new CA for nodes %v, because they may have been replaced; "+
+			"once they run, run `dilmun fleet renew`, and `dilmun node install` on their hosts\n", nodes)
+	}
+}
+
 type fleetRetireCACommand struct{}
 
 func (fleetRetireCACommand) Run(ctx context.Context, session *operatorSession) error {
 	if err := checkIssuer(ctx, session, session.GetIssuerCertificate()); err != nil {
-		return err
+		// The remedy in err needs a manifest with the certificate.
+		nodes, issueErr := session.CompleteCertificates()
+		if len(nodes) > 0 && issueErr == nil {
+			return fmt.Errorf("%w\nmanifest.json lacked the certificates of nodes %v, and has them now; copy it again", err, nodes)
+		}
+		return errors.Join(err, issueErr)
 	}
+	session.reportUncertifiedNodes()
 	if err := session.RetireAuthorities(); err != nil {
 		return err
 	}

@@ -91,7 +91,22 @@ func (c *credentialRevokeCommand) revokeAlone(ctx context.Context, app *applicat
 			return err
 		}
 	}
-	return app.printOrderResult(revoked, acceptedCount, object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID))
+	result, text := c.describeRevocation(revoked)
+	return app.printOrderResult(revoked, acceptedCount, result, text)
+}
+
+// describeRevocation returns the command's result, with the credential's key if signed has the credential or its revocation.
+func (c *credentialRevokeCommand) describeRevocation(signed *topology.Signed) (result object, text string) {
+	result, text = object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID)
+	if revoked := signed.FindRevocable(c.ID); revoked != nil {
+		result["public_key"] = revoked.PublicKey
+		text += " " + describeRestoration(revoked)
+	}
+	return result, text
+}
+
+func describeRestoration(revoked *topology.Credential) string {
+	return fmt.Sprintf("`dilmun credential add %s` with --public-key %x authorizes it again.", revoked.ID, revoked.PublicKey[:])
 }
 
 // revokeInTopologies revokes the credential in each of documents that has it, and returns the last of those.
@@ -164,11 +179,7 @@ func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) err
 	if err := session.applyRootFlag(c.Root); err != nil {
 		return err
 	}
-	result, text := object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID)
-	if revoked := session.Topology.FindCredential(c.ID); revoked != nil {
-		result["public_key"] = revoked.PublicKey
-		text += fmt.Sprintf(" `dilmun credential add` with --public-key %x authorizes it again.", revoked.PublicKey[:])
-	}
+	result, text := c.describeRevocation(session.Topology)
 	if err := session.RevokeCredential(c.ID); errors.Is(err, provision.ErrNeedsApproval) {
 		return fmt.Errorf("%w.\nOr add --operator-key FILE, with which one operator revokes it at once", err)
 	} else if errors.Is(err, ordering.ErrRootUnavailable) {

@@ -53,9 +53,6 @@ func (s *operatorSession) checkSilent(node int) error {
 
 // checkLostGroups repeats checkSilent for each group in which the draft, and no order, replaces all 7 machines.
 func (s *operatorSession) checkLostGroups(review *topology.Review) (err error) {
-	if s.Topology == nil || s.Survey == nil {
-		return nil // The proposal is the first enrollment.
-	}
 	for group := range min(len(review.Base.Groups), len(review.Draft.Groups), len(s.Topology.Groups)) {
 		if seat.Full.Filter(func(i seat.Index) bool {
 			return review.Draft.Groups[group].Members[i].Replacement.Serial <= max(review.Base.Groups[group].Members[i].Replacement.Serial, s.Topology.Groups[group].Members[i].Replacement.Serial)

@@ -176,6 +176,9 @@ func (s *operatorSession) applyRootFlag(group *int) error {
 	if *group < 0 || *group >= len(s.Topology.Groups) {
 		return fmt.Errorf("the root's group is %d, expected 0 to %d", *group, len(s.Topology.Groups)-1)
 	}
+	if err := s.checkRoot(*group); err != nil {
+		return err
+	}
 	if silent := s.Survey.ListSilentGroups(); len(silent) > 0 {
 		fmt.Fprintf(os.Stderr, "dilmun: warning: groups %v do not answer; one that has a later version than %d refuses this one, until you run `dilmun fleet move-root` again\n", silent, s.Topology.ApprovedID.Version)
 	}
@@ -193,20 +196,26 @@ func (s *operatorSession) applyRootFlag(group *int) error {
 	return nil
 }
 
+// checkRoot returns an error if the root must not move to group.
+func (s *operatorSession) checkRoot(group int) error {
+	// A move to the present root loses nothing, and may end a conflict.
+	if group != int(s.Topology.Root.Group) && s.Survey.HasLostGroupKey(group) {
+		return fmt.Errorf("group %d lacks the shares of its group key, so it can certify no version; name another group", group)
+	}
+	if s.Confirmation.NeedsRunningRoot && slices.Contains(s.Survey.ListSilentGroups(), group) {
+		return fmt.Errorf("fewer than %d members of group %d answer; name a group that has a quorum", seat.Threshold, group)
+	}
+	return nil
+}
+
 type fleetMoveRootCommand struct {
 	Group int `arg:"" help:"The group that certifies the versions of the topology from now on."`
 }
 
 func (c *fleetMoveRootCommand) Run(ctx context.Context, session *operatorSession) error {
-	// A move to the present root loses nothing, and may end a conflict.
-	if c.Group >= 0 && c.Group != int(session.Topology.Root.Group) && session.Survey.HasLostGroupKey(c.Group) {
-		return fmt.Errorf("group %d lacks the shares of its group key, so it can certify no version; name another group", c.Group)
-	}
+	session.Confirmation.NeedsRunningRoot = true
 	if err := session.applyRootFlag(&c.Group); err != nil {
 		return err
-	}
-	if slices.Contains(session.Survey.ListSilentGroups(), c.Group) {
-		return fmt.Errorf("fewer than %d members of group %d answer; name a group that has a quorum", seat.Threshold, c.Group)
 	}
 	if err := session.MoveRoot(uint16(c.Group)); err != nil {
 		return err

@@ -216,20 +216,11 @@ func (c *fleetDeclareShardsLostCommand) Run(ctx context.Context, session *operat
 	if err := session.validateGroups(c.Groups); err != nil {
 		return err
 	}
-	orders, shardCount := map[int]topology.LostShards{}, 0
-	if err := wait.Retry(ctx, recoveryPlanTimeout, recoveryPollInterval, func() error {
-		groups, err := session.fetchRecoveryStatus(ctx)
-		for _, group := range c.Groups {
-			if err != nil {
-				break
-			} else if orders[group] = groups[group].PlanLostShards(); len(orders[group].Shards) == 0 {
-				err = fmt.Errorf("no %d members of group %d are repairing and lack the same shard; start or replace its other members, and check `dilmun status`", seat.Threshold, group)
-			}
-		}
-		return err
-	}); err != nil {
+	orders, err := session.planLostShards(ctx, c.Groups)
+	if err != nil {
 		return err
 	}
+	shardCount := 0
 	for _, order := range orders {
 		shardCount += len(order.Shards)
 	}
@@ -238,4 +229,36 @@ func (c *fleetDeclareShardsLostCommand) Run(ctx context.Context, session *operat
 	}
 	return session.pushOrder(ctx, object{"groups": c.Groups, "shard_count": shardCount},
 		fmt.Sprintf("%d shards of groups %v are declared lost. A shard's keys sign again if 4 of its shares return.", shardCount, c.Groups))
+}
+
+// planLostShards returns, for each of numbers, the order that gives up the shards that 4 members of that group lack.
+func (s *operatorSession) planLostShards(ctx context.Context, numbers []int) (map[int]topology.LostShards, error) {
+	orders := map[int]topology.LostShards{}
+	return orders, wait.Retry(ctx, recoveryPlanTimeout, recoveryPollInterval, func() error {
+		groups, err := s.fetchRecoveryStatus(ctx)
+		for _, group := range numbers {
+			if err != nil {
+				break
+			} else if orders[group] = groups[group].PlanLostShards(); len(orders[group].Shards) == 0 {
+				err = fmt.Errorf("no %d members of group %d are repairing and lack the same shard; start or replace its other members, and check `dilmun status`", seat.Threshold, group)
+			}
+		}
+		return err
+	})
+}
+
+// checkLostShards returns an error if one of orders, by group, gives up a shard that has returned since the proposal.
+func (s *operatorSession) checkLostShards(ctx context.Context, orders map[int]topology.LostShards) error {
+	if len(orders) == 0 {
+		return nil
+	}
+	plans, err := s.planLostShards(ctx, slices.Sorted(maps.Keys(orders)))
+	for group, order := range orders {
+		for _, shard := range order.Shards {
+			if err == nil && !slices.Contains(plans[group].Shards, shard) {
+				err = fmt.Errorf("fewer than %d members of group %d lack shard %d; repeat `dilmun fleet declare-shards-lost`", seat.Threshold, group, shard)
+			}
+		}
+	}
+	return err
 }

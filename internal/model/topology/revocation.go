@@ -89,7 +89,7 @@ func (s *Signed) ListRevocations() (ids []string) {
 // RevokeCredential returns s without a credential. key is that of any member of s.Operators.
 // It replaces an earlier signature of that revocation, whose operator may have been replaced.
 func (s *Signed) RevokeCredential(id string, key ed25519.PrivateKey) (*Signed, error) {
-	order, credential := revocation{id, Signature{PublicKey: roster.GetPublicKey(key)}}, s.findRevocable(id)
+	order, credential := revocation{id, Signature{PublicKey: roster.GetPublicKey(key)}}, s.FindRevocable(id)
 	if credential == nil && slices.Contains(s.ListRevocations(), id) {
 		return s, nil
 	} else if credential == nil || !s.Operators.HasKey(order.PublicKey) {
@@ -101,8 +101,8 @@ func (s *Signed) RevokeCredential(id string, key ed25519.PrivateKey) (*Signed, e
 	return s.encodeWith(s.Orders, append(others, order))
 }
 
-// findRevocable returns the credential that the envelope's list of revocations names or may name, or nil.
-func (s *Signed) findRevocable(id string) *Credential {
+// FindRevocable returns the credential that the envelope's list of revocations names or may name, or nil.
+func (s *Signed) FindRevocable(id string) *Credential {
 	listed := s.revoked[len(s.envelope.ChainedRevocations):]
 	if index := slices.IndexFunc(listed, func(credential Credential) bool { return credential.ID == id }); index >= 0 {
 		return &listed[index]
@@ -113,9 +113,9 @@ func (s *Signed) findRevocable(id string) *Credential {
 // appendRevocations adds to selected those of source that apply to s, and are signed by an operator after handoverCount links or more.
 func (s *Signed) appendRevocations(selected []revocation, source *Signed, handoverCount int) []revocation {
 	for _, order := range source.envelope.Revocations {
-		credential := s.findRevocable(order.CredentialID)
+		credential := s.FindRevocable(order.CredentialID)
 		// The signature is valid for the credential of source.
-		if credential != nil && s.digestRevocation(credential) == source.digestRevocation(source.findRevocable(order.CredentialID)) &&
+		if credential != nil && s.digestRevocation(credential) == source.digestRevocation(source.FindRevocable(order.CredentialID)) &&
 			s.envelope.Chain[max(0, handoverCount-1):].hasKey(order.PublicKey) &&
 			!slices.ContainsFunc(selected, func(other revocation) bool { return other.CredentialID == order.CredentialID }) {
 			selected = append(selected, order)

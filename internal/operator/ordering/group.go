@@ -27,6 +27,8 @@ type Confirmation struct {
 	NeedsEveryGroup bool `json:"needs_every_group,omitempty"`
 	// IsHandover also needs the groups that have not started.
 	IsHandover bool `json:"handover,omitempty"`
+	// NeedsRunningRoot is set for a move of the root that has no other purpose.
+	NeedsRunningRoot bool `json:"needs_running_root,omitempty"`
 	// Nodes or Groups are what an order for single groups concerns. 4 members of each of those groups confirm it by logging it.
 	Nodes  []int `json:"nodes,omitempty"`
 	Groups []int `json:"groups,omitempty"`

@@ -279,6 +279,11 @@ func (s *Survey) IsLogged(order *topology.SignedOrder) bool {
 	return s.isConfirmed(int(order.Group), func(receipt *topology.Receipt) bool { return slices.Contains(receipt.LoggedOrderIDs, order.ID) })
 }
 
+// IsWaiting reports whether the order's group has a quorum, and lacks the order in its log.
+func (s *Survey) IsWaiting(order *topology.SignedOrder) bool {
+	return s.isConfirmed(int(order.Group), func(receipt *topology.Receipt) bool { return !slices.Contains(receipt.LoggedOrderIDs, order.ID) })
+}
+
 // isRefused reports whether the order's group lacks it, and will never take it.
 func (s *Survey) isRefused(order *topology.SignedOrder) bool {
 	return s.isConfirmed(int(order.Group), func(receipt *topology.Receipt) bool {
@@ -297,6 +302,16 @@ func (s *Survey) IsReplaced(node int) bool {
 	}
 	return !order.IsWithdrawn && !slices.ContainsFunc(s.Topology.Orders, isUnlogged) &&
 		s.isConfirmed(int(group), func(receipt *topology.Receipt) bool { return receipt.DecidedSerials[index] == order.Serial })
+}
+
+// IsReplacementWaiting reports whether the log of node's group has yet to decide the seat's last replace order in Topology.
+func (s *Survey) IsReplacementWaiting(node int) bool {
+	group, index := topology.LocateNode(node)
+	order := s.Topology.GetMember(node).Replacement
+	isWaiting := func(receipt *topology.Receipt) bool {
+		return receipt.IsProven && order.IsPending(receipt.DecidedSerials[index])
+	}
+	return client.CountReceipts(s.getMembers(int(group)), isWaiting) > 0 && !s.IsReplaced(node)
 }
 
 // FindGroupKey returns the key on which 4 members of group agree. It is public and never changes, so they need no proof.

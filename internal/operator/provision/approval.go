@@ -259,13 +259,26 @@ func (o *Operator) loadApprovals(review *topology.Review, paths []string) ([]top
 func (o *Operator) SetOperators(operators topology.OperatorSet) error {
 	o.Confirmation.NeedsEveryGroup, o.Confirmation.IsHandover = true, true
 	return o.updateTopology(func(t *topology.Topology) error {
-		// A log takes no order of former operators.
-		for node := range t.GetNodeCount() {
-			if o.Survey != nil && o.Manifest.Nodes[node].Replaced != nil && !o.Survey.IsReplaced(node) {
-				return fmt.Errorf("the replacement of node %d is unconfirmed, and the new operators would have to repeat it; run `dilmun fleet push`, or `dilmun node replace %[1]d --withdraw`", node)
-			}
-		}
 		t.Operators = operators.BindToCluster(t.ClusterID)
-		return t.Operators.Validate()
+		return cmp.Or(o.CheckUnloggedOrders(), t.Operators.Validate())
 	})
+}
+
+// CheckUnloggedOrders returns an error if a change of the operators would drop a replacement, a withdrawal or a recovery, because a log takes no order of former operators.
+// It skips the other orders of a group without a quorum, which may be logged already, and must not delay the replacement of a stolen key in the other groups.
+func (o *Operator) CheckUnloggedOrders() error {
+	if o.Survey == nil {
+		return nil
+	}
+	for node := range o.GetEnrolledCount() {
+		if o.Manifest.Nodes[node].Replaced != nil && !o.Survey.IsReplaced(node) {
+			return fmt.Errorf("the replacement of node %d is unconfirmed, and the new operators would have to repeat it; run `dilmun fleet push`, or `dilmun node replace %[1]d --withdraw`", node)
+		}
+	}
+	for _, order := range o.Topology.Orders {
+		if order.ConcernsClients() && o.Survey.IsWaiting(&order) {
+			return fmt.Errorf("group %d has not logged this order, which the new operators would have to repeat; run `dilmun fleet push` first: %s", order.Group, order.Describe())
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -103,17 +104,54 @@ func (o *Operator) ReplaceAuthority() error {
 		}
 		o.Manifest.CACertificate = string(caPEM) + o.Manifest.CACertificate
 		t.CACertificates = o.Manifest.CACertificate
-		for node := range o.GetEnrolledCount() {
-			// A restored directory may lack the request of a dead node, whose replacement needs this CA.
-			if o.Manifest.Nodes[node].Request == (Request{}) || !o.isMachineKnown(node) {
-				continue
-			}
-			if err := o.issueCertificate(node, pki.DefaultValidity); err != nil {
-				return err
-			}
-		}
-		return nil
+		_, err = o.certifyKnownMachines()
+		return err
 	})
+}
+
+// ListUncertifiedNodes returns the enrolled nodes for which the manifest has no certificate of the issuing CA.
+func (o *Operator) ListUncertifiedNodes() (nodes []int) {
+	issuer := parseCertificate(o.Manifest.CACertificate)
+	for node, entry := range o.Manifest.Nodes[:o.GetEnrolledCount()] {
+		if certificate := parseCertificate(entry.Certificate); issuer == nil || certificate == nil || certificate.CheckSignatureFrom(issuer) != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// parseCertificate returns the first certificate of certificatesPEM, or nil.
+func parseCertificate(certificatesPEM string) *x509.Certificate {
+	block, _ := pem.Decode([]byte(certificatesPEM))
+	if block == nil {
+		return nil
+	}
+	certificate, _ := x509.ParseCertificate(block.Bytes) // After an error it is nil.
+	return certificate
+}
+
+// certifyKnownMachines issues a certificate for each of ListUncertifiedNodes whose machine is known, and returns those nodes.
+func (o *Operator) certifyKnownMachines() (nodes []int, err error) {
+	for _, node := range o.ListUncertifiedNodes() {
+		// A restored directory may lack the request of a dead node, whose replacement needs this CA.
+		if o.Manifest.Nodes[node].Request == (Request{}) || !o.isMachineKnown(node) {
+			continue
+		}
+		if err := o.issueCertificate(node, pki.DefaultValidity); err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
+}
+
+// CompleteCertificates saves a certificate for each node that ReplaceAuthority has omitted and whose machine is known now, and returns those nodes.
+func (o *Operator) CompleteCertificates() ([]int, error) {
+	nodes, err := o.certifyKnownMachines()
+	if len(nodes) == 0 {
+		return nil, err
+	}
+	return nodes, o.saveFiles()
 }
 
 // RetireAuthorities orders that only the issuing CA is trusted.

@@ -11,19 +11,22 @@ import (
 
 // DeclareLost makes the peers refuse nodes until ReadmitNode or ReplaceNode. It leaves a quorum in each group.
 func (o *Operator) DeclareLost(nodes ...int) error {
-	return o.updateOrders(topology.OrderAdmission, nodes, func(t *topology.Topology) error {
-		for _, node := range nodes {
-			group, index := topology.LocateNode(node)
-			members := &t.Groups[group].Members
-			remaining := seat.Full.Without(index).Filter(func(i seat.Index) bool { return !members[i].Lost })
-			if !members[index].Lost && remaining.GetSize() < seat.Threshold {
-				return fmt.Errorf("group %d would keep %d members that are not declared lost, expected at least %d; replace or readmit one first",
-					group, remaining.GetSize(), seat.Threshold)
-			}
-			members[index].Lost = true
+	return o.updateOrders(topology.OrderAdmission, nodes, func(t *topology.Topology) error { return MarkLost(t, nodes) })
+}
+
+// MarkLost declares nodes lost in the draft t. It returns an error if that leaves a group without a quorum.
+func MarkLost(t *topology.Topology, nodes []int) error {
+	for _, node := range nodes {
+		group, index := topology.LocateNode(node)
+		members := &t.Groups[group].Members
+		remaining := seat.Full.Without(index).Filter(func(i seat.Index) bool { return !members[i].Lost })
+		if !members[index].Lost && remaining.GetSize() < seat.Threshold {
+			return fmt.Errorf("group %d would keep %d members that are not declared lost, expected at least %d; replace or readmit one first",
+				group, remaining.GetSize(), seat.Threshold)
 		}
-		return nil
-	})
+		members[index].Lost = true
+	}
+	return nil
 }
 
 // ReadmitNode ends the present absence of each of the nodes with one order, and withdraws DeclareLost.

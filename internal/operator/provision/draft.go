@@ -65,16 +65,30 @@ func (o *Operator) linkDraft(base *topology.Signed, next *topology.Topology) err
 		return err
 	}
 	key, hasKey := o.Survey.FindGroupKey(base.Root.Group)
-	if next.Root.GroupKey == (roster.Key{}) && !hasKey || base.Root.Term == "" && root == nil {
+	if next.Root.GroupKey == (roster.Key{}) && !hasKey {
 		return ordering.NewRootError(base.Root.Group, fmt.Sprintf("lacks %d current members that report its group key", seat.Threshold))
 	}
 	if base.Root.Term == "" {
+		if root == nil {
+			return o.newUnloggedBodyError(base)
+		}
 		keepConflictingChanges(base, next, o.Survey.ConflictingBodies)
 		next.StartTerm(0, o.Survey.ConflictingBodies...)
 		next.Parent = root.ApprovedID
 	}
 	next.Root.GroupKey = cmp.Or(next.Root.GroupKey, key)
 	return nil
+}
+
+// newUnloggedBodyError says why the root's log lacks base, a body of an earlier release. Those put a replacement into the body, which then waits with it.
+func (o *Operator) newUnloggedBodyError(base *topology.Signed) error {
+	for _, node := range topology.ListNodes(base.Root.Group, seat.Full) {
+		if o.Survey.IsReplacementWaiting(node) {
+			return fmt.Errorf("the root cannot log topology version %d before the replacement of node %d, which an earlier release has ordered; "+
+				"complete that with the remedies in `dilmun status`, or run `dilmun node replace %[2]d --withdraw`", base.Version, node)
+		}
+	}
+	return ordering.NewRootError(base.Root.Group, fmt.Sprintf("lacks %d current members that have logged topology version %d", seat.Threshold, base.Version))
 }
 
 // checkConflict refuses a version that some groups would refuse, and that the next move of the root may discard. That move keeps a revocation.

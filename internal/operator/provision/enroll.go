@@ -68,7 +68,7 @@ func (o *Operator) AddNodes(computePlacements func(*Manifest) ([]Placement, erro
 }
 
 // EnrollNodes certifies the planned nodes and adds their groups to the topology. It
-// needs the request of each. Repeated requests of enrolled nodes are ignored,
+// needs the request of each, or of none, which keeps the plan. Repeated requests of enrolled nodes are ignored,
 // and one with the enrolled member key and a new TLS key gets a certificate.
 func (o *Operator) EnrollNodes(requests []Request) error {
 	enrolledCount := o.GetEnrolledCount()
@@ -91,7 +91,11 @@ func (o *Operator) EnrollNodes(requests []Request) error {
 		}
 		accepted[request.Node] = request
 	}
-	for node := range o.Manifest.Nodes {
+	nodeCount := len(o.Manifest.Nodes)
+	if len(requests) > 0 && !slices.ContainsFunc(requests, func(request Request) bool { return request.Node >= enrolledCount }) {
+		nodeCount = enrolledCount
+	}
+	for node := range nodeCount {
 		request, isPresent := accepted[node]
 		if node < enrolledCount && (!isPresent || o.Manifest.IsEnrolled(request)) {
 			continue
@@ -104,7 +108,7 @@ func (o *Operator) EnrollNodes(requests []Request) error {
 			return err
 		}
 	}
-	if enrolledCount == len(o.Manifest.Nodes) {
+	if enrolledCount == nodeCount {
 		return o.saveFiles()
 	}
 	if o.Topology != nil {

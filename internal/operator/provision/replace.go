@@ -32,6 +32,9 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced, h
 		return err
 	}
 	// The member key of a machine that has run is rotated, so a second order for it would fence the seat.
+	if o.Manifest.isFormerMachine(request) {
+		return fmt.Errorf("the request of node %d is of a former machine, which has held the seat; remove it, or pass it alone with --request FILE to give that machine the seat back", request.Node)
+	}
 	group, index := topology.LocateNode(request.Node)
 	if order := o.Topology.GetMember(request.Node).Replacement; order.MemberKey == request.MemberKey && !o.Manifest.IsEnrolled(request) {
 		if !order.IsWithdrawn {
