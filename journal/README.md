@@ -109,6 +109,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Provisioning and local clusters](provisioning.md)
 - [Operator orders](orders.md)
 - [Serialized orders](serialized-orders.md)
+- [A term names what it supersedes](superseded-terms.md)
 - [Orders by m of n operators](operator-quorum.md)
 - [Binding operators to their cluster, and revocations beside orders](cluster-binding.md)
 - [Dashboard, alerts and releases](operations.md)

@@ -143,6 +143,12 @@ func (c *fleetEnrollCommand) Run(ctx context.Context, app *application) error {
 	if err := session.EnrollNodes(requests); err != nil {
 		return err
 	}
+	// The root has every version that it has certified, and no other.
+	if previousCount > 0 && session.GetEnrolledCount() > previousCount && session.Topology.Parent == (topology.ID{}) {
+		if _, err := session.confirmVersion(ctx, object{}); err != nil {
+			return err
+		}
+	}
 	return printEnrollment(app, session, previousCount)
 }
 

@@ -23,6 +23,8 @@ type operatorSession struct {
 	sdk *client.Client
 	// refusals describes the unconfirmed orders of this directory that followNodes has found to be without effect.
 	refusals error
+	// formerKey, unless it is zero, is the operator's statement of the member key that a reversal enrolls.
+	formerKey roster.Key
 	// afterReplacements, if set, runs once groups have confirmed the replacement of nodes.
 	afterReplacements func(nodes []int) error
 }
@@ -52,13 +54,23 @@ func (a *application) openOperatorDirectory(ctx context.Context) (*operatorSessi
 	if err := session.SaveProfile(); err != nil {
 		return nil, err
 	}
-	if session.sdk, err = a.openClient(ctx); err != nil {
-		return nil, err
-	}
 	session.Certify = func(candidate *topology.Signed) (*topology.Signed, error) {
 		return ordering.Certify(ctx, session.sdk, session.Topology, candidate)
 	}
-	return session, session.followNodes(ctx)
+	if err := session.connectNodes(ctx); err != nil || !session.Survey.IsOwnDiscarded {
+		return session, err
+	}
+	// A client never returns to a lower version, so it would keep the addresses and the groups of the discarded body.
+	session.sdk.Close()
+	return session, session.connectNodes(ctx)
+}
+
+// connectNodes opens the client with the directory's saved topology, and follows the nodes.
+func (s *operatorSession) connectNodes(ctx context.Context) (err error) {
+	if s.sdk, err = s.app.openClient(ctx); err != nil {
+		return err
+	}
+	return s.followNodes(ctx)
 }
 
 // followNodes succeeds also while every node is down: no order from an outdated directory can undo another.
@@ -69,7 +81,7 @@ func (s *operatorSession) followNodes(ctx context.Context) error {
 		return err
 	}
 	if survey.IsOwnDiscarded {
-		fmt.Fprintf(os.Stderr, "dilmun: warning: the root has a topology that conflicts with this directory's version %d, whose unconfirmed changes are discarded\n", ownVersion)
+		fmt.Fprintf(os.Stderr, "dilmun: warning: the root has a topology that conflicts with this directory's version %d, whose unconfirmed changes are discarded; repeat those orders\n", ownVersion)
 	}
 	if ids := survey.DroppedRevocations; len(ids) > 0 {
 		fmt.Fprintf(os.Stderr, "dilmun: warning: a replaced operator revoked the credentials %q, but no quorum has confirmed that; they are valid until you revoke them again\n", ids)

@@ -180,16 +180,19 @@ func (s *operatorSession) applyRootFlag(group *int) error {
 		return err
 	}
 	if silent := s.Survey.ListSilentGroups(); len(silent) > 0 {
-		fmt.Fprintf(os.Stderr, "dilmun: warning: groups %v do not answer; one that has a later version than %d refuses this one, until you run `dilmun fleet move-root` again\n", silent, s.Topology.ApprovedID.Version)
+		fmt.Fprintf(os.Stderr, "dilmun: warning: groups %v do not answer; one that has a later version than %d refuses this one, until you repeat the order while its members answer\n", silent, s.Topology.ApprovedID.Version)
 	}
-	for _, conflicting := range s.Survey.ConflictingBodies {
+	for _, conflicting := range s.ListConflictingBodies() {
+		if ids := s.Topology.ListRevokedBy(conflicting); len(ids) > 0 {
+			fmt.Fprintf(os.Stderr, "dilmun: warning: the move revokes the credentials %q, which a conflicting topology may have revoked\n", ids)
+		}
 		for _, credential := range conflicting.Credentials {
 			if s.Topology.FindCredential(credential.ID) == nil {
 				fmt.Fprintf(os.Stderr, "dilmun: warning: the move discards credential %q, which only a conflicting topology has\n", credential.ID)
 			}
 		}
 	}
-	if s.Survey.HasLostGroupKey(*group) {
+	if s.Survey.HasLostGroupKey(*group) && !s.Survey.HasLostEveryGroupKey() {
 		fmt.Fprintf(os.Stderr, "dilmun: warning: group %d lacks the shares of its group key, so it can certify no later version\n", *group)
 	}
 	s.NextRootGroup = new(uint16(*group))
@@ -199,7 +202,7 @@ func (s *operatorSession) applyRootFlag(group *int) error {
 // checkRoot returns an error if the root must not move to group.
 func (s *operatorSession) checkRoot(group int) error {
 	// A move to the present root loses nothing, and may end a conflict.
-	if group != int(s.Topology.Root.Group) && s.Survey.HasLostGroupKey(group) {
+	if group != int(s.Topology.Root.Group) && s.Survey.HasLostGroupKey(group) && !s.Survey.HasLostEveryGroupKey() {
 		return fmt.Errorf("group %d lacks the shares of its group key, so it can certify no version; name another group", group)
 	}
 	if s.Confirmation.NeedsRunningRoot && slices.Contains(s.Survey.ListSilentGroups(), group) {

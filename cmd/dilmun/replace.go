@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
@@ -24,6 +25,8 @@ type nodeReplaceCommand struct {
 	Force    bool     `help:"Refuse the old nodes at once, although fewer than 4 other members are known to hold shares. A seat changes when 4 do."`
 	Withdraw bool     `help:"Give each seat back to the old node, if the group has not yet applied the replacement, or needs its shares."`
 
+	MemberKey roster.Key `placeholder:"KEY" help:"For a reversal that asks for it, or to correct one: the last member_key in the former node's output, read on its own machine."`
+
 	LostGroup bool `help:"Replace all 7 machines of a group whose keys are lost for good. The root confirms the order; see the runbook."`
 }
 
@@ -37,6 +40,9 @@ func (c *nodeReplaceCommand) Run(ctx context.Context, session *operatorSession) 
 	changes, err := c.loadChanges(session)
 	if err != nil {
 		return err
+	}
+	if session.formerKey = c.MemberKey; c.MemberKey != (roster.Key{}) && (!c.Withdraw || len(c.Nodes) > 1) {
+		return errors.New("--member-key needs --withdraw, and a single node")
 	}
 	if c.LostGroup {
 		return c.replaceLostGroups(ctx, session, changes)

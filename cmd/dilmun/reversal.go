@@ -12,7 +12,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
-	"github.com/dilmun-keyvault/dilmun/internal/operator/rosterchain"
 )
 
 // enrollFormerMachine gives the seat back to the machine that made the request, unless that is new to the seat.
@@ -29,7 +28,7 @@ func (s *operatorSession) enrollFormerMachine(ctx context.Context, change seatCh
 	case change.placementFlags != placementFlags{}:
 		return true, fmt.Errorf("the request is that of a former machine of node %d, which returns at its former address; omit --host and --port", node)
 	case index < 0:
-		return true, s.pushReversal(ctx, node)
+		return true, s.repeatReversal(ctx, node)
 	}
 	if !errors.Is(s.checkPending(ctx, node), ordering.ErrReplacementApplied) {
 		// The machine that the pending order replaces has not lost the seat yet.
@@ -85,12 +84,9 @@ func (s *operatorSession) reverseOrder(ctx context.Context, former provision.For
 	if err != nil {
 		return err
 	}
-	group, index := topology.LocateNode(node)
-	chain := rosterchain.Open(s.Topology.Topology, int(group))
-	defer chain.Close()
-	formerKey, isProven := chain.FetchFormerKey(ctx, index, topology.Replacement{Serial: former.OrderSerial, Roster: former.OrderRoster})
-	if !isProven {
-		return fmt.Errorf("no member proves the last member key of the former node %d; start the members of its group, and repeat this command", node)
+	formerKey, err := s.fetchFormerKey(ctx, former)
+	if err != nil {
+		return err
 	}
 	if err := s.ReverseReplacement(former, formerKey, s.fetchOrderRosters(ctx, fleet, []int{node})[node]); err != nil {
 		return err

@@ -25,7 +25,7 @@ func (s *operatorSession) withdrawReplacements(ctx context.Context, nodes []int)
 	for _, node := range nodes {
 		entry, order := s.Manifest.Nodes[node], s.Topology.GetMember(node).Replacement
 		if entry.IsReversal && !order.IsWithdrawn && len(nodes) == 1 {
-			return s.pushReversal(ctx, node)
+			return s.repeatReversal(ctx, node)
 		}
 		// Without answers from 4 members, only the log decides.
 		switch err := s.checkPending(ctx, node); {

@@ -9,6 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // Seat.RetiredKeys keeps the maxRetiredKeyCount oldest keys, which a thief cannot rotate out
@@ -118,7 +119,7 @@ func (s *State) applyRoster(after roster.Roster, isKeyRecovery bool) {
 		case after.Serials[i] != s.Roster.Serials[i]:
 			settledIndex, wasAbandoned := member.SettledIndex, s.Abandonment.Awaited.Has(i)
 			s.observeLostLog(i)
-			*member = Seat{Incarnation: member.Incarnation, ReadmitSerial: member.ReadmitSerial, IsVacant: !isKeyRecovery, WasAbandoned: wasAbandoned, KeySetAtMS: s.TimeMS}
+			*member = Seat{ReplacedKeys: s.listReplacedKeys(i, after.Serials[i], isKeyRecovery), Incarnation: member.Incarnation, ReadmitSerial: member.ReadmitSerial, IsVacant: !isKeyRecovery, WasAbandoned: wasAbandoned, KeySetAtMS: s.TimeMS}
 			// The order can be reversed, and the former machine then needs the records that it lacks.
 			if isKeyRecovery || s.topology != nil && s.topology.Groups[s.Scope.Group].Members[i].Replacement.SkipsShareCheck {
 				member.SettledIndex = max(settledIndex, 1)
@@ -138,6 +139,16 @@ func (s *State) applyRoster(after roster.Roster, isKeyRecovery bool) {
 		}
 	}
 	s.Roster, s.Authority, s.KeyAnchors, s.WithdrawnSerials = after, after.Authority, after.KeyAnchors, after.WithdrawnSerials
+}
+
+// listReplacedKeys returns Seat.ReplacedKeys after the replacement with the given serial. Before a key recovery, the roster may lack the machine's last rotations.
+func (s *State) listReplacedKeys(index seat.Index, serial uint64, isKeyRecovery bool) []topology.ReplacedKey {
+	keys := s.Seats[index].ReplacedKeys
+	if isKeyRecovery || !s.recordsReplacedKeys() {
+		return keys
+	}
+	keys = append(slices.Clip(keys), topology.ReplacedKey{PreviousSerial: s.Roster.Serials[index], Serial: serial, Key: s.Roster.Keys[index]})
+	return keys[max(0, len(keys)-topology.MaxFormerMachineCount):]
 }
 
 func (shard *Shard) setUpdateKey(member seat.Index, key upke.PublicKey) {

@@ -6,3 +6,12 @@ package groupstate
 
 // HasLatestRules reports whether the log has passed the barrier of format 6.
 func (s *State) HasLatestRules() bool { return s.Format == FormatVersion }
+
+// checksHistory: the log takes no body and no candidate that fails topology.Signed.CheckHistoryOf.
+func (s *State) checksHistory() bool { return s.HasLatestRules() }
+
+// assumesStartsInEachTerm: the root assumes that every group has started after each change of the term, instead of each change of the root's group.
+func (s *State) assumesStartsInEachTerm() bool { return s.HasLatestRules() }
+
+// recordsReplacedKeys: a replacement adds to Seat.ReplacedKeys.
+func (s *State) recordsReplacedKeys() bool { return s.HasLatestRules() }

@@ -58,6 +58,8 @@ type Seat struct {
 	OriginKey roster.Key `cbor:"21,keyasint,omitzero"`
 	// WasAbandoned says that a recovery order had given up the machine of the seat's last replacement.
 	WasAbandoned bool `cbor:"110,keyasint,omitempty"`
+	// ReplacedKeys holds, oldest first, the keys with which the seat's last machines can return. No rule reads it, and it is never modified in place.
+	ReplacedKeys []topology.ReplacedKey `cbor:"650,keyasint,omitempty"`
 }
 
 // RetiredKey is a member key that a rotation has replaced.

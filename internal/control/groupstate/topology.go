@@ -55,7 +55,15 @@ func (s *State) CheckTopologyBody(next *topology.Signed) error {
 	case next.ApprovedID == logged.ApprovedID && !logged.Succeeds(next):
 		return nil
 	}
-	return cmp.Or(next.CheckSuccessorOf(logged), next.CheckOrdersOf(logged, s.Scope.Group))
+	return cmp.Or(next.CheckSuccessorOf(logged), next.CheckOrdersOf(logged, s.Scope.Group), s.checkHistory(next))
+}
+
+// checkHistory needs a logged topology.
+func (s *State) checkHistory(next *topology.Signed) error {
+	if !s.checksHistory() {
+		return nil
+	}
+	return next.CheckHistoryOf(s.GetLoggedTopology())
 }
 
 // AdmitTopology returns what the log takes of offered: its body, the logged orders and revocations, and the new ones that are valid here.
@@ -198,7 +206,7 @@ func (s *State) CheckCandidate(candidate *topology.Signed) error {
 	case len(candidate.Groups) < len(logged.Groups):
 		return fmt.Errorf("topology version %d has %d groups, expected at least %d", candidate.Version, len(candidate.Groups), len(logged.Groups))
 	}
-	err := cmp.Or(candidate.CheckCandidateOf(logged), candidate.CheckContinuity(logged.Topology), candidate.CheckHandoverBinding(logged.Authority))
+	err := cmp.Or(candidate.CheckCandidateOf(logged), s.checkHistory(candidate), candidate.CheckContinuity(logged.Topology), candidate.CheckHandoverBinding(logged.Authority))
 	for group := range uint16(len(logged.Groups)) {
 		err = cmp.Or(err, candidate.CheckOrdersOf(logged, group))
 	}
@@ -219,7 +227,13 @@ func (s *State) followRoot(next *topology.Signed) {
 	if logged == nil || logged.ApprovedID != next.ApprovedID {
 		s.Candidate = nil
 	}
-	if logged != nil && logged.Root.Group != next.Root.Group || logged == nil && next.Root.Group != 0 {
+	if logged == nil && next.Root.Group != 0 || logged != nil && s.mayHaveMovedRoot(logged, next) {
 		s.assumeGroupStarts(next.Topology)
 	}
+}
+
+// mayHaveMovedRoot reports whether another group may have been the root between logged and next, because this log can miss a whole term.
+// The first term after an earlier release is no move, if the root has certified it as the successor of logged.
+func (s *State) mayHaveMovedRoot(logged, next *topology.Signed) bool {
+	return logged.Root.Group != next.Root.Group || s.assumesStartsInEachTerm() && logged.Root.Term != next.Root.Term && next.Parent != logged.ApprovedID
 }

@@ -257,6 +257,9 @@ func (m *Member) SyncTopology() (topology.Receipt, error) {
 				receipt.DecidedSerials[i] = member.Replacement.Serial
 			}
 		}
+		for i := range m.state.Seats {
+			receipt.ReplacedKeys[i] = m.state.Seats[i].ReplacedKeys
+		}
 		if candidate := m.state.GetCandidate(); candidate != nil {
 			receipt.CandidateID = candidate.ApprovedID
 		}

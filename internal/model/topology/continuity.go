@@ -3,7 +3,7 @@ package topology
 import "fmt"
 
 // SchemaVersion is the value of Topology.SchemaVersion that this release signs. Raise it with each new field.
-const SchemaVersion = 3
+const SchemaVersion = 4
 
 // CheckContinuity returns an error unless t, the successor of present, keeps the home group of every name.
 // Only HomeGroupCount changes the homes: it removes groups that release 51e2c67 enrolled, but that not every group received.

@@ -97,12 +97,12 @@ func (r *Review) describeRoot() string {
 	root := r.Draft.Root
 	sentence := fmt.Sprintf("Let group %d serialize the versions of the topology.", root.Group)
 	if r.IsRootMove() {
-		sentence = fmt.Sprintf("MOVE THE ROOT to group %d. This undoes any change that the former root has certified, and that this proposal's base lacks.", root.Group)
+		sentence = fmt.Sprintf("MOVE THE ROOT to group %d. A group refuses this if it has logged a change that this proposal's base lacks.", root.Group)
 	}
 	if root.GroupKey != (roster.Key{}) {
 		sentence += fmt.Sprintf(" Its group key is %x.", root.GroupKey[:])
 	}
-	if root.Term != r.Base.Root.Term && root.AfterVersion > r.base.ApprovedID.Version {
+	if root.Term != r.Base.Root.Term && (root.AfterVersion > r.base.ApprovedID.Version || r.Base.Version > 0 && !r.base.getHistory().coversVersions(r.Draft.SupersededTerms)) {
 		sentence += fmt.Sprintf(" DISCARD the conflicting topologies up to version %d, whose changes this proposal does not show.", root.AfterVersion)
 	}
 	return sentence
@@ -134,6 +134,9 @@ func (r *Review) describeDifference(difference Difference) string {
 			rest, credential.ListRoles(), credential.DescribeScope(), credential.PublicKey[:], credential.RateLimit)
 	case section == "credentials" && difference.New == nil && isObject(difference.Old):
 		return fmt.Sprintf("Revoke credential %q.", rest)
+	case section == "credentials" && strings.HasSuffix(rest, ".kept_version") && difference.New != nil:
+		return fmt.Sprintf("KEEP credential %q, even where a conflicting topology up to version %s lacks it. If that topology has revoked it, this undoes the revocation.",
+			strings.TrimSuffix(rest, ".kept_version"), formatValue(difference.New))
 	case difference.Field == "settings.refresh_interval_ms":
 		return describePeriod("the refresh interval", previous.Settings.GetRefreshInterval(), next.Settings.GetRefreshInterval())
 	case difference.Field == "settings.max_absence_ms":

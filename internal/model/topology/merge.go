@@ -12,8 +12,8 @@ import (
 // The result is s itself if next adds nothing. An error says why the body of next is refused; the result still has its orders and revocations.
 func (s *Signed) Merge(next *Signed) (*Signed, error) {
 	var refusal error
-	if next.Succeeds(s) || next.ApprovedID != s.ApprovedID && !s.Succeeds(next) {
-		if refusal = next.CheckSuccessorOf(s); refusal == nil {
+	if next.Succeeds(s) || next.ApprovedID != s.ApprovedID && !s.Supersedes(next) {
+		if refusal = cmp.Or(next.CheckSuccessorOf(s), next.CheckHistoryOf(s)); refusal == nil {
 			merged, err := next.Admit(s, next, s.Authority)
 			if err == nil {
 				err = merged.checkRevocationsOf(s)

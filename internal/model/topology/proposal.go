@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -192,9 +193,12 @@ func (t *Topology) followsBase(base *Signed) bool {
 		if root.GroupKey == (roster.Key{}) {
 			root.GroupKey = t.Root.GroupKey
 		}
-		return t.Root == root && t.Parent == base.ApprovedID && t.Version == minVersion
+		return t.Root == root && reflect.DeepEqual(t.SupersededTerms, base.SupersededTerms) && t.Parent == base.ApprovedID && t.Version == minVersion
 	// The first term follows the version in the log of group 0, which may lack the last orders of an earlier release.
 	case t.Parent != ID{} && (root.Term != "" || t.Root.Group != 0 || t.Parent != base.ApprovedID && !base.descendsFrom(t.Parent)):
+		return false
+	// Only a proposal of release 82e9f125 names no term.
+	case (t.SupersededTerms != nil || t.SchemaVersion >= schemaWithSupersededTerms) && !t.SupersededTerms.coversVersions(base.getHistory()):
 		return false
 	}
 	return t.Version >= minVersion && t.Version-minVersion < maxVersionStep && t.Root.AfterVersion >= base.ApprovedID.Version

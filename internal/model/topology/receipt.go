@@ -44,6 +44,18 @@ type OrderStatus struct {
 	CandidateID ID `cbor:"9,keyasint,omitzero"`
 	// LacksGroupKeyShare reports that the member cannot sign with GroupKey.
 	LacksGroupKeyShare bool `cbor:"10,keyasint,omitempty"`
+	// ReplacedKeys holds, by seat, the log's records of its last replacements.
+	ReplacedKeys [seat.Count][]ReplacedKey `cbor:"20,keyasint,omitzero"`
+}
+
+// MaxFormerMachineCount is the number of a seat's last machines that can get it back.
+const MaxFormerMachineCount = 8
+
+// ReplacedKey is the member key that a seat had when a replacement raised its serial from PreviousSerial to Serial.
+type ReplacedKey struct {
+	_                      struct{} `cbor:",toarray"`
+	PreviousSerial, Serial uint64
+	Key                    roster.Key
 }
 
 // HasStored reports whether the member has the body and the revocations of s, or a later body of its term.

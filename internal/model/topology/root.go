@@ -39,13 +39,15 @@ func (s *Signed) DraftSuccessor() *Topology {
 // StartTerm makes a draft the first version of a term, with group as the root. It supersedes its
 // parent and each of superseded, and needs no certificate unless the caller sets Parent again.
 func (t *Topology) StartTerm(group uint16, superseded ...*Signed) {
+	t.SupersededTerms = t.buildHistory(t.Parent.Version)
 	t.Root, t.Parent = Root{Term: rand.Text(), Group: group, AfterVersion: t.Parent.Version}, ID{}
 	for _, other := range superseded {
+		t.SupersededTerms.includeVersions(other.getHistory())
 		t.Root.AfterVersion, t.Version = max(t.Root.AfterVersion, other.ApprovedID.Version), max(t.Version, other.getLastRevocationVersion()+1)
 	}
 }
 
-// Succeeds reports whether a holder of other prefers the body of s, if that is authorized.
+// Succeeds reports whether the versions of s and other let a holder of other prefer the body of s. Log format 5 requires no more; see Supersedes.
 func (s *Signed) Succeeds(other *Signed) bool {
 	own, conflicting := s.ApprovedID, other.ApprovedID
 	switch {

@@ -36,6 +36,8 @@ type Topology struct {
 	Version uint64 `json:"version"`
 	// Root is zero up to release 9fe3d9d.
 	Root Root `json:"root,omitzero"`
+	// SupersededTerms names all that the first version of the term covers. It is nil up to release 82e9f125. Clones share it.
+	SupersededTerms VersionVector `json:"superseded_terms,omitempty"`
 	// Parent is the version that the root's log must have as its last one. It is zero for a version that needs no certificate.
 	Parent      ID           `json:"parent,omitzero"`
 	Settings    Settings     `json:"settings"`
@@ -224,6 +226,8 @@ type Credential struct {
 	RateLimit int `json:"rate_limit,omitempty"`
 	// AddedVersion is the version that added the credential. A revocation signs it, and so spares a later credential with the same ID.
 	AddedVersion uint64 `json:"added_version,omitempty"`
+	// KeptVersion is the last version that kept the credential although it superseded a conflicting body without it.
+	KeptVersion uint64 `json:"kept_version,omitempty"`
 }
 
 // AddRole gives the credential a role, which Topology.Validate checks.

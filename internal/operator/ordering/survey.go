@@ -36,7 +36,7 @@ const (
 type Survey struct {
 	// Topology is the directory's document, merged with those of the nodes, and without the orders that a log has refused.
 	Topology *topology.Signed
-	// IsOwnDiscarded reports that the root has logged a body that conflicts with the directory's.
+	// IsOwnDiscarded reports that the root has a body that conflicts with the directory's.
 	IsOwnDiscarded bool
 	// RefusedOrders holds the directory's orders against which a log has decided.
 	RefusedOrders []topology.SignedOrder
@@ -46,6 +46,8 @@ type Survey struct {
 	UnloggedLosses []topology.Order
 	// ConflictingBodies holds the bodies that other groups have logged, and that conflict with Topology.
 	ConflictingBodies []*topology.Signed
+	// UnloggedBodies holds the further conflicting bodies that members of the groups without a quorum have stored.
+	UnloggedBodies []*topology.Signed
 	// RootTopology is the body in the root's log, or nil if that is unknown, or an earlier one of the same term.
 	RootTopology *topology.Signed
 	// Receipts is indexed by node.
@@ -149,13 +151,15 @@ func completeSurvey(ctx context.Context, sdk *client.Client, own *topology.Signe
 
 // NewSurvey merges the nodes' documents into own.
 func NewSurvey(own *topology.Signed, receipts []client.TopologyReceipt, documents []*topology.Signed) (s *Survey, err error) {
-	s = &Survey{Topology: own, Receipts: receipts}
-	for _, signed := range documents {
-		s.Topology, _ = s.Topology.Merge(signed) // The logs decide a conflict.
-	}
+	s = &Survey{Receipts: receipts}
 	documents = append(slices.Clip(documents), own)
+	s.mergeDocuments(own, documents)
+	if held := s.findMajorityBody(int(s.Topology.Root.Group), documents); held != nil {
+		s.mergeDocuments(held, documents)
+		s.IsOwnDiscarded = s.Topology.ApprovedID != own.ApprovedID && !s.Topology.Supersedes(own)
+	}
 	if root := s.findLoggedBody(int(s.Topology.Root.Group), documents); root != nil && s.isConflicting(root) {
-		s.IsOwnDiscarded = root.ApprovedID != own.ApprovedID && !root.Succeeds(own)
+		s.IsOwnDiscarded = root.ApprovedID != own.ApprovedID && !root.Supersedes(own)
 		if s.Topology, err = root.Admit(nil, s.Topology, root.Authority); err != nil {
 			return nil, err
 		}
@@ -164,6 +168,14 @@ func NewSurvey(own *topology.Signed, receipts []client.TopologyReceipt, document
 	for group := range len(receipts) / seat.Count {
 		if logged := s.findLoggedBody(group, documents); logged != nil && s.isConflicting(logged) && !slices.Contains(s.ConflictingBodies, logged) {
 			s.ConflictingBodies = append(s.ConflictingBodies, logged)
+		}
+	}
+	for group := range len(receipts) / seat.Count {
+		for _, held := range s.listUnloggedBodies(group, documents) {
+			isSame := func(other *topology.Signed) bool { return other.ID == held.ID }
+			if !slices.ContainsFunc(s.ConflictingBodies, isSame) && !slices.ContainsFunc(s.UnloggedBodies, isSame) {
+				s.UnloggedBodies = append(s.UnloggedBodies, held)
+			}
 		}
 	}
 	// What a log has is valid, even if its operators have been replaced since.
@@ -196,6 +208,14 @@ func NewSurvey(own *topology.Signed, receipts []client.TopologyReceipt, document
 		return int(order.Group) >= len(s.Topology.Groups) || !s.isRefused(&order) || !order.IsInEffect(own.Topology) || order.IsInEffect(s.Topology.Topology)
 	})
 	return s, nil
+}
+
+// mergeDocuments sets Topology to first, merged with documents.
+func (s *Survey) mergeDocuments(first *topology.Signed, documents []*topology.Signed) {
+	s.Topology = first
+	for _, signed := range documents {
+		s.Topology, _ = s.Topology.Merge(signed) // The logs decide a conflict.
+	}
 }
 
 func (s *Survey) getMembers(group int) []client.TopologyReceipt {
@@ -231,7 +251,7 @@ func (s *Survey) isConflicting(logged *topology.Signed) bool {
 	switch merged := s.Topology; {
 	case logged.ApprovedID == merged.ApprovedID:
 		return false
-	case !merged.Succeeds(logged) || len(logged.Groups) > len(merged.Groups):
+	case !merged.Supersedes(logged):
 		return true
 	case merged.Root.Term == "" || merged.Root.Term != logged.Root.Term:
 		return merged.CheckAuthority(logged.Authority) != nil
@@ -314,6 +334,23 @@ func (s *Survey) IsReplacementWaiting(node int) bool {
 	return client.CountReceipts(s.getMembers(int(group)), isWaiting) > 0 && !s.IsReplaced(node)
 }
 
+// FindReplacedKey returns the last member key of the machine that lost node's seat by the replace order with the given serial, if 4 members agree on it.
+func (s *Survey) FindReplacedKey(node int, serial uint64) (key roster.Key, isFound bool) {
+	group, index := topology.LocateNode(node)
+	for _, member := range s.getMembers(int(group)) {
+		keys := member.ReplacedKeys[index]
+		position := slices.IndexFunc(keys, func(replaced topology.ReplacedKey) bool {
+			return replaced.PreviousSerial < serial && serial <= replaced.Serial
+		})
+		if position >= 0 && s.isConfirmed(int(group), func(receipt *topology.Receipt) bool {
+			return slices.Contains(receipt.ReplacedKeys[index], keys[position])
+		}) {
+			return keys[position].Key, true
+		}
+	}
+	return roster.Key{}, false
+}
+
 // FindGroupKey returns the key on which 4 members of group agree. It is public and never changes, so they need no proof.
 func (s *Survey) FindGroupKey(group uint16) (key roster.Key, isFound bool) {
 	members := s.getMembers(int(group))
@@ -329,6 +366,16 @@ func (s *Survey) FindGroupKey(group uint16) (key roster.Key, isFound bool) {
 // HasLostGroupKey reports whether so many members of group lack their share of its group key that the others cannot certify a version.
 func (s *Survey) HasLostGroupKey(group int) bool {
 	return s.isConfirmed(group, func(receipt *topology.Receipt) bool { return receipt.LacksGroupKeyShare })
+}
+
+// HasLostEveryGroupKey reports whether no group can certify a version.
+func (s *Survey) HasLostEveryGroupKey() bool {
+	for group := range s.Topology.Groups {
+		if !s.HasLostGroupKey(group) {
+			return false
+		}
+	}
+	return true
 }
 
 // ListSilentGroups returns the groups of which fewer than 4 members answer.

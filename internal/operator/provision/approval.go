@@ -113,7 +113,7 @@ func (o *Operator) writeProposal(base *topology.Signed, next *topology.Topology,
 			approvers += fmt.Sprintf(" and %d of the present ones", threshold)
 		}
 	}
-	if review.IsRootMove() && slices.ContainsFunc(o.listConflictingBodies(), func(conflicting *topology.Signed) bool {
+	if review.IsRootMove() && slices.ContainsFunc(o.ListConflictingBodies(), func(conflicting *topology.Signed) bool {
 		return !base.ContinuesChain(conflicting.Authority.ChainDigest)
 	}) {
 		approvers += ", and to a quorum of the conflicting topology's operators"
@@ -121,11 +121,12 @@ func (o *Operator) writeProposal(base *topology.Signed, next *topology.Topology,
 	return fmt.Errorf("%w.%s\nSend %s to %s. Each runs `dilmun operator approve` on it. Pass their approvals to `dilmun fleet submit`", ErrNeedsApproval, notice, path, approvers)
 }
 
-func (o *Operator) listConflictingBodies() []*topology.Signed {
+// ListConflictingBodies returns the bodies that a move of the root supersedes beside its base.
+func (o *Operator) ListConflictingBodies() []*topology.Signed {
 	if o.Survey == nil {
 		return nil
 	}
-	return o.Survey.ConflictingBodies
+	return slices.Concat(o.Survey.ConflictingBodies, o.Survey.UnloggedBodies)
 }
 
 // describeReplacedProposal lists the changes of the directory's proposal that next lacks. It returns "" if there are none.
@@ -196,7 +197,7 @@ func (o *Operator) SubmitApprovals(paths []string, checkOrder func(*topology.Rev
 		return nil, fmt.Errorf("%w; an approval counts only for the proposal that it was given for", err)
 	}
 	if review.IsRootMove() {
-		if signed, err = signed.AddConsents(approvals, o.listConflictingBodies()...); err != nil {
+		if signed, err = signed.AddConsents(approvals, o.ListConflictingBodies()...); err != nil {
 			return nil, err
 		}
 	}
@@ -222,7 +223,7 @@ func (o *Operator) canTake(orders []topology.SignedOrder, body *topology.Signed)
 	if len(orders) > 0 {
 		return o.Topology.HasPresentOperators(&orders[0])
 	}
-	return body.CheckCandidateOf(o.Topology) == nil && (body.Root.Term != o.Topology.Root.Term || body.Parent == o.Topology.ApprovedID)
+	return body.CheckCandidateOf(o.Topology) == nil && body.CheckHistoryOf(o.Topology) == nil && (body.Root.Term != o.Topology.Root.Term || body.Parent == o.Topology.ApprovedID)
 }
 
 // CloseProposal removes the proposal after its submission.

@@ -57,12 +57,16 @@ func (o *Operator) linkDraft(base *topology.Signed, next *topology.Topology) err
 		next.HomeGroupCount = root.CountHomeGroups()
 	}
 	if o.NextRootGroup != nil {
-		keepConflictingChanges(base, next, o.Survey.ConflictingBodies)
-		next.StartTerm(*o.NextRootGroup, o.Survey.ConflictingBodies...)
+		supersedeBodies(base, next, *o.NextRootGroup, o.ListConflictingBodies())
 		return nil
 	}
 	if err := o.checkConflict(); err != nil {
 		return err
+	}
+	// No move of the root would help. A log takes a term only after a body that it names, so it still takes one successor per version.
+	if o.Survey.HasLostEveryGroupKey() {
+		next.StartTerm(base.Root.Group)
+		return nil
 	}
 	key, hasKey := o.Survey.FindGroupKey(base.Root.Group)
 	if next.Root.GroupKey == (roster.Key{}) && !hasKey {
@@ -72,8 +76,7 @@ func (o *Operator) linkDraft(base *topology.Signed, next *topology.Topology) err
 		if root == nil {
 			return o.newUnloggedBodyError(base)
 		}
-		keepConflictingChanges(base, next, o.Survey.ConflictingBodies)
-		next.StartTerm(0, o.Survey.ConflictingBodies...)
+		supersedeBodies(base, next, 0, o.Survey.ConflictingBodies)
 		next.Parent = root.ApprovedID
 	}
 	next.Root.GroupKey = cmp.Or(next.Root.GroupKey, key)
@@ -99,22 +102,11 @@ func (o *Operator) checkConflict() error {
 	return nil
 }
 
-// keepConflictingChanges gives next those changes of the discarded conflictingBodies that no order may undo: added groups, orders for groups, and revocations.
-func keepConflictingChanges(base *topology.Signed, next *topology.Topology, conflictingBodies []*topology.Signed) {
+// supersedeBodies makes next, the successor of base, the first version of a term that also supersedes conflictingBodies.
+func supersedeBodies(base *topology.Signed, next *topology.Topology, rootGroup uint16, conflictingBodies []*topology.Signed) {
+	next.StartTerm(rootGroup, conflictingBodies...)
 	for _, conflicting := range conflictingBodies {
-		next.Groups = append(next.Groups, conflicting.Groups[min(len(next.Groups), len(conflicting.Groups)):]...)
-		for group := range conflicting.Groups {
-			next.Groups[group].KeepOrders(&conflicting.Groups[group])
-		}
-		sharedVersion := max(base.Root.AfterVersion, conflicting.Root.AfterVersion)
-		for _, ancestor := range conflicting.Ancestors {
-			if slices.Contains(base.Ancestors, ancestor) {
-				sharedVersion = max(sharedVersion, ancestor.Version)
-			}
-		}
-		next.Credentials = slices.DeleteFunc(next.Credentials, func(credential topology.Credential) bool {
-			return credential.AddedVersion <= sharedVersion && conflicting.FindCredential(credential.ID) == nil
-		})
+		next.KeepChangesOf(base, conflicting)
 	}
 }
 

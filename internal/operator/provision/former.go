@@ -8,9 +8,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// maxFormerMachineCount bounds ManifestNode.FormerMachines.
-const maxFormerMachineCount = 8
-
 // FormerMachine is a machine that has had a seat, and may still hold shares.
 type FormerMachine struct {
 	Placement
@@ -76,7 +73,7 @@ func appendFormerMachine(machines []FormerMachine, machine FormerMachine, order 
 	}
 	machine.OrderSerial, machine.OrderRoster = order.Serial, order.Roster
 	machines = append(removeFormerMachine(machines, machine.Request), machine)
-	return machines[max(0, len(machines)-maxFormerMachineCount):]
+	return machines[max(0, len(machines)-topology.MaxFormerMachineCount):]
 }
 
 func removeFormerMachine(machines []FormerMachine, request Request) []FormerMachine {

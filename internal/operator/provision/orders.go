@@ -93,7 +93,7 @@ func (o *Operator) AdvanceCheckpoints(rosters []roster.Roster) (movedCount int, 
 func (o *Operator) RevokeCredential(id string) error {
 	o.Confirmation.NeedsEveryGroup = true
 	return o.updateTopology(func(t *topology.Topology) error {
-		isInConflictingBody := slices.ContainsFunc(o.listConflictingBodies(), func(conflicting *topology.Signed) bool { return conflicting.FindCredential(id) != nil })
+		isInConflictingBody := slices.ContainsFunc(o.ListConflictingBodies(), func(conflicting *topology.Signed) bool { return conflicting.FindCredential(id) != nil })
 		if err := o.Survey.CheckConflict(); err != nil && isInConflictingBody && t.FindCredential(id) == nil && o.NextRootGroup == nil {
 			return fmt.Errorf("credential %q is still valid in some groups: %w\nAdd --root %d to revoke it with that move", id, err, t.Root.Group)
 		}

@@ -171,7 +171,7 @@ func (o *Operator) authorizeCredential(credential topology.Credential) error {
 		if existing := t.FindCredential(credential.ID); existing == nil {
 			credential.AddedVersion = t.Version
 			t.Credentials = append(t.Credentials, credential)
-		} else if credential.AddedVersion = existing.AddedVersion; !reflect.DeepEqual(*existing, credential) {
+		} else if credential.AddedVersion, credential.KeptVersion = existing.AddedVersion, existing.KeptVersion; !reflect.DeepEqual(*existing, credential) {
 			return fmt.Errorf("credential %q exists with another key, roles or rate limit; choose another ID", credential.ID)
 		}
 		o.Manifest.DiscardedCredentials = slices.DeleteFunc(o.Manifest.DiscardedCredentials, func(key roster.Key) bool { return key == credential.PublicKey })

@@ -138,12 +138,12 @@ func (r *Reader) VerifyCheckpoint(ctx context.Context, proposed roster.Roster) e
 }
 
 // FetchFormerKey returns the member key that a seat had when the group applied order.
-// The order's own roster may be older, and a key that was replaced since may be stolen.
+// The order's own roster may be older, and a key that was replaced since is erased, or may be stolen.
 func (r *Reader) FetchFormerKey(ctx context.Context, index seat.Index, order topology.Replacement) (key roster.Key, isProven bool) {
 	trusted := r.group.Checkpoint
 	if trusted.Serials[index] >= order.Serial {
 		// The links before the checkpoint are deleted.
-		return order.Roster.Keys[index], order.Roster.Version > 0
+		return key, false
 	}
 	if order.Roster.Version > trusted.Version && order.Roster.Serials[index] < order.Serial {
 		trusted = order.Roster
@@ -151,7 +151,9 @@ func (r *Reader) FetchFormerKey(ctx context.Context, index seat.Index, order top
 	for _, node := range topology.ListNodes(r.scope.Group, seat.Full) {
 		chain, _ := r.followChain(ctx, node, trusted, math.MaxUint64) // After an error, the next member continues the chain.
 		if first := slices.IndexFunc(chain, func(members roster.Roster) bool { return members.Serials[index] >= order.Serial }); first > 0 {
-			return chain[first-1].Keys[index], true
+			// The roster before a key recovery may lack the machine's last rotations.
+			digest := chain[first-1].ComputeDigest()
+			return chain[first-1].Keys[index], !slices.ContainsFunc(r.group.KeyRecoveries, func(recovery roster.KeyRecovery) bool { return recovery.RosterDigest == digest })
 		}
 		trusted = chain[len(chain)-1]
 	}
