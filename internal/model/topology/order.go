@@ -118,6 +118,11 @@ func (o *Order) isCoveredBy(g *Group) bool {
 	}
 }
 
+// CoversOrder reports whether a holder of the body t drops order.
+func (t *Topology) CoversOrder(order *Order) bool {
+	return int(order.Group) < len(t.Groups) && order.isCoveredBy(&t.Groups[order.Group])
+}
+
 // applyTo changes nothing if g covers the order.
 func (o *Order) applyTo(g *Group) {
 	if o.isCoveredBy(g) {

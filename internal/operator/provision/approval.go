@@ -201,7 +201,9 @@ func (o *Operator) SubmitApprovals(paths []string, checkOrder func(*topology.Rev
 			return nil, err
 		}
 	}
-	if pending.BaseDigest != o.manifestDigest || o.Topology != nil && !o.canTake(orders, signed) {
+	// A move of the root has the effect of the conflicting bodies' orders too.
+	isOutdated := signed != nil && o.Topology != nil && (len(orders) > 0 || !review.IsRootMove()) && coversUnseenOrder(&pending.Proposal, orders, o.Topology)
+	if pending.BaseDigest != o.manifestDigest || o.Topology != nil && !o.canTake(orders, signed) || isOutdated && len(orders) == 0 {
 		return nil, errors.New("the fleet or its manifest has changed since the proposal; repeat the order's command, and have the new proposal approved")
 	}
 	o.Confirmation = pending.Confirmation
@@ -209,7 +211,9 @@ func (o *Operator) SubmitApprovals(paths []string, checkOrder func(*topology.Rev
 		return nil, fmt.Errorf("the order is not submitted, because the fleet has changed since the proposal: %w", err)
 	}
 	if o.Manifest = pending.Manifest; len(orders) > 0 {
-		o.publication = signed
+		if !isOutdated {
+			o.publication = signed
+		}
 		return review, o.addOrders(orders)
 	}
 	if err := o.submitVersion(signed); err != nil {
@@ -224,6 +228,14 @@ func (o *Operator) canTake(orders []topology.SignedOrder, body *topology.Signed)
 		return o.Topology.HasPresentOperators(&orders[0])
 	}
 	return body.CheckCandidateOf(o.Topology) == nil && body.CheckHistoryOf(o.Topology) == nil && (body.Root.Term != o.Topology.Root.Term || body.Parent == o.Topology.ApprovedID)
+}
+
+// coversUnseenOrder reports whether the draft of proposal, whose own orders are given, would make the holders of present drop an order whose effect it lacks.
+func coversUnseenOrder(proposal *topology.Proposal, own []topology.SignedOrder, present *topology.Signed) bool {
+	base, err := topology.Parse(proposal.Base, proposal.RootKey)
+	return err != nil || slices.ContainsFunc(present.Orders, func(order topology.SignedOrder) bool {
+		return !base.HasOrder(order.ID) && !slices.Contains(topology.ListOrderIDs(own), order.ID) && proposal.Draft.CoversOrder(&order.Order)
+	})
 }
 
 // CloseProposal removes the proposal after its submission.

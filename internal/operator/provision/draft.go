@@ -15,24 +15,30 @@ import (
 
 // This file has the two paths to an order: updateTopology for the body, and updateOrders for single groups.
 
-// draftSuccessor returns the next body, and its base. That has only the logged orders, because the body publishes their effect.
-func (o *Operator) draftSuccessor() (base *topology.Signed, next *topology.Topology, err error) {
+// draftSuccessor returns the next body with the effect of orders, and its base. The body publishes the effect of the base's orders, so those are the logged ones,
+// and each that the body covers: every holder drops such an order, although a part of its effect, such as a signing hold, outlasts the order that overrides it.
+func (o *Operator) draftSuccessor(orders ...topology.Order) (base *topology.Signed, next *topology.Topology, err error) {
 	if o.Topology == nil {
 		return nil, nil, ErrNotEnrolled
 	}
-	if base, err = o.Topology.FilterOrders(func(order *topology.SignedOrder) bool { return o.Survey != nil && o.Survey.IsLogged(order) }); err != nil {
+	isLogged := func(order *topology.SignedOrder) bool { return o.Survey != nil && o.Survey.IsLogged(order) }
+	if base, err = o.Topology.FilterOrders(isLogged); err != nil {
 		return nil, nil, err
 	}
-	next = base.DraftSuccessor()
+	published := base.ApplyOrders(orders...)
+	if base, err = o.Topology.FilterOrders(func(order *topology.SignedOrder) bool { return isLogged(order) || published.CoversOrder(&order.Order) }); err != nil {
+		return nil, nil, err
+	}
+	next = base.DraftSuccessor().ApplyOrders(orders...)
 	for group, checkpoint := range o.nextCheckpoints {
 		next.Groups[group].Checkpoint = checkpoint
 	}
 	return base, next, nil
 }
 
-// updateTopology has the next body, which change builds, signed and certified, unless it changes nothing.
-func (o *Operator) updateTopology(change func(*topology.Topology) error) error {
-	base, next, err := o.draftSuccessor()
+// updateTopology has the next body, which orders and change build, signed and certified, unless it changes nothing.
+func (o *Operator) updateTopology(change func(*topology.Topology) error, orders ...topology.Order) error {
+	base, next, err := o.draftSuccessor(orders...)
 	if err != nil {
 		return err
 	}
@@ -126,23 +132,29 @@ func (o *Operator) MoveRoot(group uint16) error {
 
 // CombineOrders makes one order of all that giveOrders gives for single groups.
 func (o *Operator) CombineOrders(giveOrders func() error) error {
+	orders, err := o.collectOrders(giveOrders)
+	if err != nil {
+		return err
+	}
+	return o.signOrders(orders)
+}
+
+// collectOrders returns the orders that giveOrders gives for single groups. They follow all known orders, logged or not.
+func (o *Operator) collectOrders(giveOrders func() error) ([]topology.Order, error) {
 	next := o.Topology.Clone()
 	o.combined = next
 	err := giveOrders()
 	if o.combined = nil; err != nil {
-		return err
+		return nil, err
 	}
-	return o.signOrders(topology.DeriveOrders(o.Topology.Topology, next))
+	return topology.DeriveOrders(o.Topology.Topology, next), nil
 }
 
 // ReplaceLostGroups makes a version of the replacements that giveOrders gives. They stay unconfirmed, so they can be withdrawn until a key recovery applies them.
 func (o *Operator) ReplaceLostGroups(giveOrders func() error) error {
-	return o.updateTopology(func(next *topology.Topology) error {
-		o.combined = next
-		err := giveOrders()
-		o.combined, o.Confirmation = nil, ordering.Confirmation{}
-		return err
-	})
+	orders, err := o.collectOrders(giveOrders)
+	o.Confirmation = ordering.Confirmation{}
+	return o.updateTopology(func(*topology.Topology) error { return err }, orders...)
 }
 
 // updateOrders signs the orders for the changes that change makes to nodes, or to Confirmation.Groups.
@@ -190,11 +202,10 @@ func (o *Operator) signOrders(orders []topology.Order) error {
 
 // proposeOrders adds the body that publishes the orders, so that one approval covers both. It omits that body if the root is unknown.
 func (o *Operator) proposeOrders(orders []topology.Order) error {
-	base, next, err := o.draftSuccessor()
+	base, next, err := o.draftSuccessor(orders...)
 	if err != nil {
 		return err
 	}
-	next = next.ApplyOrders(orders...)
 	for i := range next.Groups {
 		next.Groups[i].KeyRestore = nil
 	}
