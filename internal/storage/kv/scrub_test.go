@@ -97,7 +97,7 @@ func TestMirrorReportsAnEntryThatOnlyTheFirstFileMisses(t *testing.T) {
 	paths.requireRestoration(t, 0)
 }
 
-func TestMirrorLosesNoCommitWithTheNewestMetaPageOfAnOpenFile(t *testing.T) {
+func TestMirrorReadsNoEarlierCommitAfterDamageToTheNewestMetaPage(t *testing.T) {
 	const transactionOffset = 64
 	paths := newMirrorPaths(t)
 	mirror := paths.openWithRows(t)
@@ -107,7 +107,8 @@ func TestMirrorLosesNoCommitWithTheNewestMetaPageOfAnOpenFile(t *testing.T) {
 		}
 		return vfs.BlockSize + transactionOffset + 7
 	})
-	require.ErrorIs(t, mirror.Commit([]kv.Write{{Key: makeRowKey(0), Value: []byte("next")}}), kv.ErrCorrupt)
+	_, err := mirror.Get(makeRowKey(0))
+	require.ErrorIs(t, err, kv.ErrCorrupt)
 	require.NoError(t, mirror.Close())
 	mirror = paths.openMirror(t)
 	defer mirror.Close()
