@@ -24,6 +24,9 @@ Members that refuse the terms with their new addresses may have no quorum, so no
 discards its own terms. A move names every other conflicting body that any member of a group without a quorum holds. A corrupt member can thus only replay a body that the present operators have approved.
 Two models reviewed the design. They asked for the splits of 3 and 3 members, which the first draft left without a remedy, and for the comparison with the body before one operator's revocations.
 
+A first version missed that `node install` compares versions too: the host then refused the repeated orders, whose version was below that of the refused ones.
+It now replaces an uncertified term that conflicts with the manifest (`TestHostReplacesAnInstalledTermThatTheNodesHaveRefused`).
+
 ## What remains
 
 - A second move discards the other side's settings, addresses, CAs and added credentials. Its approvers see that it does, but not which.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -37,7 +38,9 @@ func TestOrdersOfABackupUndoNoRevocationAndDropNoGroup(t *testing.T) {
 		}
 		for machine := range seat.Count {
 			// The backup lacks the certificate of the host's second node.
-			_, _ = f.tryCommand("node install %s %s", manifestFlags, f.getHost(machine))
+			if _, err := f.tryCommand("node install %s %s", manifestFlags, f.getHost(machine)); err != nil {
+				require.ErrorContains(t, err, fmt.Sprintf("nodes [%d] are installed", machine))
+			}
 		}
 	}
 	for node, installation := range installations[:seat.Threshold] {

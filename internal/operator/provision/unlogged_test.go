@@ -2,6 +2,7 @@ package provision
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -71,4 +72,26 @@ func TestFleetWithoutAGroupKeyTakesOneSuccessorPerVersion(t *testing.T) {
 	require.NoError(t, other.UpdateSettings(topology.Settings{SpareShards: 5}))
 	_, err := operator.Topology.Merge(other.Topology)
 	require.ErrorIs(t, err, topology.ErrConflict)
+}
+
+func TestHostReplacesAnInstalledTermThatTheNodesHaveRefused(t *testing.T) {
+	operator, host := createEnrolledCluster(t)
+	config := loadNodeConfig(t, host, 6)
+	config.TopologyFile = filepath.Join(host.GetNodeDirectory(6), topologyName)
+	require.NoError(t, host.saveConfig(config, ""))
+	backup, first := openBackup(t, operator), loadSavedManifest(t, operator)
+	require.NoError(t, operator.UpdateSettings(topology.Settings{SpareShards: 3}))
+	for range 4 {
+		require.NoError(t, backup.MoveRoot(0))
+	}
+	_, err := host.InstallManifest(loadSavedManifest(t, backup))
+	require.NoError(t, err)
+	_, err = host.InstallManifest(first)
+	require.ErrorContains(t, err, "version 5 is installed")
+
+	_, err = host.InstallManifest(loadSavedManifest(t, operator))
+	require.NoError(t, err)
+	for _, number := range []int{0, 6} {
+		require.JSONEq(t, string(operator.Topology.Document), readFileText(t, loadNodeConfig(t, host, number).TopologyFile))
+	}
 }
