@@ -28,7 +28,7 @@ type Abandonment struct {
 	Suspended map[uint64]bool `cbor:"3,keyasint,omitempty"`
 	// DisputedShards holds the shards of which an abandoned branch may have given an assigned slot to another key. They erase nothing.
 	DisputedShards map[uint32]bool `cbor:"4,keyasint,omitempty"`
-	// Cancelled lists, in ascending order, the keys that were in Suspended at the last loss, which was at CancelledAtMS.
+	// Cancelled lists, in ascending order, the keys of the last call of cancelDelays, which was at CancelledAtMS.
 	Cancelled     []uint64 `cbor:"5,keyasint,omitempty"`
 	CancelledAtMS int64    `cbor:"6,keyasint,omitempty"`
 }
@@ -78,7 +78,7 @@ func (s *State) applyRecovery(next *topology.Topology) {
 		if shard.AssignmentIndex > order.SharedIndex || shard.mayLackImports() {
 			a.DisputedShards = addElement(a.DisputedShards, uint32(number))
 		}
-		s.suspendDelays(uint32(number))
+		a.Suspended = s.addPendingDelays(a.Suspended, uint32(number))
 	}
 	// Two branches that assign one slot without a tweak give out the same key, so the request ID no longer names it.
 	// The slot stays assigned, because the lost logs may also have had this entry, and have acknowledged it.
@@ -97,11 +97,13 @@ func (s *State) applyRecovery(next *topology.Topology) {
 	s.endWait(0)
 }
 
-func (s *State) suspendDelays(number uint32) {
+// addPendingDelays returns keys with those of a shard's pending deletions and owner recoveries.
+func (s *State) addPendingDelays(keys map[uint64]bool, number uint32) map[uint64]bool {
 	shard := s.Shards[number]
 	for _, index := range slices.AppendSeq(slices.Clone(shard.Slots.ListPendingDeletions()), maps.Keys(shard.Recoveries)) {
-		s.Abandonment.Suspended = addElement(s.Abandonment.Suspended, getDeletionKey(number, index))
+		keys = addElement(keys, getDeletionKey(number, index))
 	}
+	return keys
 }
 
 func addElement[Key comparable](set map[Key]bool, key Key) map[Key]bool {
@@ -120,7 +122,7 @@ func (s *State) observeReturns(reports []Report) {
 		if report.HasConflict {
 			s.holdEveryShard()
 		}
-		if report.HasConflict || report.WasRolledBack && a.Awaited.Has(report.Seat) {
+		if report.WasRolledBack && a.Awaited.Has(report.Seat) {
 			s.recordLoss()
 		}
 		if report.SettledIndex >= a.Index {
@@ -128,23 +130,17 @@ func (s *State) observeReturns(reports []Report) {
 		}
 	}
 	s.endWait(returned)
+	s.observeFollowers(reports)
 	if s.TimeMS-a.CancelledAtMS > cancellationReportDuration.Milliseconds() {
 		a.Cancelled, a.CancelledAtMS = nil, 0
 	}
 }
 
-// holdEveryShard follows the report of a conflict. If no order has suspended the delays, the first such report does.
-func (s *State) holdEveryShard() {
-	for number, shard := range s.Shards {
-		if s.Abandonment.Awaited == 0 && shard.ErasureHeldUntilMS != math.MaxInt64 {
-			s.suspendDelays(uint32(number))
-		}
-		shard.ErasureHeldUntilMS = math.MaxInt64
-	}
-}
-
 // observeLostLog follows the rejoin or the replacement of a seat.
 func (s *State) observeLostLog(index seat.Index) {
+	if s.suspendsOnConflict() {
+		s.Conflict.Renewed = s.Conflict.Renewed.With(index)
+	}
 	if s.Abandonment.Awaited.Has(index) {
 		s.recordLoss()
 		s.endWait(seat.NewSet(index))
@@ -166,11 +162,17 @@ func (s *State) recordLoss() {
 	for number := range a.DisputedShards {
 		s.Shards[number].ErasureHeldUntilMS = math.MaxInt64
 	}
-	keys := slices.Sorted(maps.Keys(a.Suspended))
-	if a.Suspended, a.DisputedShards = nil, nil; len(keys) > 0 {
-		a.Cancelled, a.CancelledAtMS = keys, s.TimeMS
+	s.cancelDelays(slices.Sorted(maps.Keys(a.Suspended)))
+	a.Suspended, a.DisputedShards = nil, nil
+}
+
+// cancelDelays ends suspended deletions and owner recoveries without effect.
+func (s *State) cancelDelays(keys []uint64) {
+	if len(keys) > 0 {
+		s.Abandonment.Cancelled, s.Abandonment.CancelledAtMS = keys, s.TimeMS
 	}
 	for _, key := range keys {
+		s.endSuspension(key)
 		number, index := splitDeletionKey(key)
 		record := s.Shards[number].Slots.Get(index)
 		isRecovery := !isPendingDeletion(record)
@@ -179,14 +181,20 @@ func (s *State) recordLoss() {
 		} else {
 			record.State, record.DeleteAtMS = keyring.KeyDisabled, 0
 			s.replaceSlot(number, index, record)
-			delete(s.DeletionDelays, key)
+			s.forgetDeletion(key)
 		}
 		s.effects.KeyChanges = append(s.effects.KeyChanges, KeyChange{IsRecovery: isRecovery, IsCancelled: true, Keys: []keyring.Key{s.GetShardKeys(number).GetKey(index)}})
 	}
 }
 
 func (s *State) isSuspended(number uint32, index int) bool {
-	return s.Abandonment.Suspended[getDeletionKey(number, index)]
+	key := getDeletionKey(number, index)
+	return s.Abandonment.Suspended[key] || s.Conflict.Suspended[key]
+}
+
+func (s *State) endSuspension(key uint64) {
+	delete(s.Abandonment.Suspended, key)
+	delete(s.Conflict.Suspended, key)
 }
 
 // ListCancelledKeys returns up to maxCount of the keys in Abandonment.Cancelled. It omits a deleted one: the

@@ -109,7 +109,7 @@ func (s *State) isRepeatedLabel(request *auth.Request) bool {
 }
 
 func (s *State) recordDeletion(shard uint32, slotIndex int) {
-	s.DeletionIndex = s.Index
-	delete(s.Abandonment.Suspended, getDeletionKey(shard, slotIndex))
+	s.markDeletion(s.Shards[shard])
+	s.endSuspension(getDeletionKey(shard, slotIndex))
 	s.effects.KeyChanges = append(s.effects.KeyChanges, KeyChange{Keys: []keyring.Key{s.GetShardKeys(shard).GetKey(slotIndex)}})
 }

@@ -2,7 +2,7 @@ package groupstate
 
 import (
 	"cmp"
-	"maps"
+	"math"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -21,9 +21,9 @@ const (
 // RequestHistory prevents the requests of one credential from being decided twice.
 type RequestHistory struct {
 	_ struct{} `cbor:",toarray"`
-	// LatestExpiryMS is the highest expiry of a decided request.
+	// LatestExpiryMS is the highest expiry of a decided request that no range of State.LaterExpiries covers.
 	LatestExpiryMS int64
-	// ForgottenThroughMS is at least the expiry of every request whose outcome or
+	// ForgottenThroughMS is at least the expiry of every such request whose outcome or
 	// rejection has been discarded. No request that expires by then is applied.
 	// Unlike group time it never decreases, so a clock jump permits no replay.
 	ForgottenThroughMS int64
@@ -111,9 +111,12 @@ func (s *State) getHistoryKey(request *auth.Request) string {
 	return request.CredentialID + " create"
 }
 
-func (h *RequestHistory) findRejection(request *auth.Request, key [16]byte) (rejection Rejection, isFound bool) {
-	rejection, isFound = h.Rejections[key]
-	return rejection, isFound && request.ExpiresAtMS > h.ForgottenThroughMS && request.ExpiresAtMS <= rejection.ExpiresAtMS
+func (s *State) findRejection(historyKey string, request *auth.Request, key [16]byte) (rejection Rejection, isFound bool) {
+	if rejection, isFound = s.RequestHistories[historyKey].Rejections[key]; !isFound {
+		return rejection, false
+	}
+	_, isForgotten := s.findForgottenBound(historyKey, request.ExpiresAtMS)
+	return rejection, !isForgotten && request.ExpiresAtMS <= rejection.ExpiresAtMS
 }
 
 // FindDecision returns the answer to an authenticated request, or nil if the request
@@ -129,17 +132,22 @@ func (s *State) FindDecision(request *auth.Request) *Decision {
 		// The log never decides a lookup, or the role read could fill it.
 		return cmp.Or(s.findStepDecision(request), &Decision{Flags: StepFlags{IsOpen: true}})
 	}
-	histories := []RequestHistory{s.RequestHistories[s.getHistoryKey(request)]}
+	historyKeys := []string{s.getHistoryKey(request)}
 	if request.Operation == auth.CreateKey {
 		// This one has the creations that were rejected before format 4.
-		histories = append(histories, s.RequestHistories[request.CredentialID])
+		historyKeys = append(historyKeys, request.CredentialID)
 	}
 	var forgottenThroughMS int64
+	isForgotten := false
+	for _, historyKey := range historyKeys {
+		if throughMS, isCovered := s.findForgottenBound(historyKey, request.ExpiresAtMS); isCovered {
+			forgottenThroughMS, isForgotten = max(forgottenThroughMS, throughMS), true
+		}
+	}
 	for _, name := range request.SplitNames() {
 		key := getRejectionKey(request, name)
-		for _, history := range histories {
-			forgottenThroughMS = max(forgottenThroughMS, history.ForgottenThroughMS)
-			if rejection, isFound := history.findRejection(request, key); isFound {
+		for _, historyKey := range historyKeys {
+			if rejection, isFound := s.findRejection(historyKey, request, key); isFound {
 				return &Decision{Index: rejection.Index, Err: &apierror.Error{
 					Code: rejection.Code, Outcome: apierror.OutcomeRejected,
 					Message: cmp.Or(rejection.message, "the group rejected this request earlier; sign it with a later expires_at_ms to try again"),
@@ -147,7 +155,6 @@ func (s *State) FindDecision(request *auth.Request) *Decision {
 			}
 		}
 	}
-	isForgotten := request.ExpiresAtMS <= forgottenThroughMS
 	if request.Operation == auth.CreateKey {
 		// A forgotten request may have been rejected at this step, so it must reach no later one.
 		if decision := s.findStepDecision(request); decision != nil && (!isForgotten || !decision.leadsToLaterStep(request)) {
@@ -163,7 +170,7 @@ func (s *State) FindDecision(request *auth.Request) *Decision {
 			request.ExpiresAtMS, request.CredentialID, forgottenThroughMS)}
 	}
 	if options := request.StepOptions; request.Operation == auth.CreateKey && (options.IsQuery || options.IsTentative) {
-		if _, isFull := histories[0].findRejection(request, getTentativeKey(request)); isFull || options.IsQuery {
+		if _, isFull := s.findRejection(historyKeys[0], request, getTentativeKey(request)); isFull || options.IsQuery {
 			return &Decision{Flags: StepFlags{IsOpen: true}}
 		}
 	}
@@ -191,38 +198,30 @@ func (s *State) selectRejectionKey(request *auth.Request, reason *apierror.Error
 func (s *State) recordDecision(request *auth.Request, reason *apierror.Error) {
 	historyKey := s.getHistoryKey(request)
 	history := s.RequestHistories[historyKey]
-	history.LatestExpiryMS = max(history.LatestExpiryMS, request.ExpiresAtMS)
 	if reason != nil {
 		if history.Rejections == nil {
 			history.Rejections = map[[16]byte]Rejection{}
 		}
 		history.Rejections[s.selectRejectionKey(request, reason)] = Rejection{ExpiresAtMS: request.ExpiresAtMS, Index: s.Index, Code: reason.Code, message: reason.Message}
 	}
-	if len(history.Rejections) > MaxRejectionCount {
-		earliestMS := history.LatestExpiryMS
-		for _, rejection := range history.Rejections {
-			earliestMS = min(earliestMS, rejection.ExpiresAtMS)
-		}
-		history.forgetThrough(earliestMS)
-	}
 	if s.RequestHistories == nil {
 		s.RequestHistories = map[string]RequestHistory{}
 	}
 	s.RequestHistories[historyKey] = history
-}
-
-func (h *RequestHistory) forgetThrough(expiryMS int64) {
-	h.ForgottenThroughMS = max(h.ForgottenThroughMS, min(expiryMS, h.LatestExpiryMS))
-	maps.DeleteFunc(h.Rejections, func(_ [16]byte, rejection Rejection) bool { return rejection.ExpiresAtMS <= h.ForgottenThroughMS })
+	s.coverExpiry(historyKey, request.ExpiresAtMS)
+	if len(history.Rejections) > MaxRejectionCount {
+		earliestMS := int64(math.MaxInt64)
+		for _, rejection := range history.Rejections {
+			earliestMS = min(earliestMS, rejection.ExpiresAtMS)
+		}
+		s.forgetThrough(historyKey, earliestMS)
+	}
 }
 
 // forgetExpiredRequests discards the outcomes and rejections whose retention has ended.
 func (s *State) forgetExpiredRequests() {
-	maps.DeleteFunc(s.Outcomes, func(_ RequestKey, outcome *Outcome) bool {
-		return outcome.ForgetAtMS != 0 && outcome.ForgetAtMS < s.TimeMS
-	})
-	for credentialID, history := range s.RequestHistories {
-		history.forgetThrough(s.TimeMS - retentionMS)
-		s.RequestHistories[credentialID] = history
+	s.forgetExpiredOutcomes()
+	for historyKey := range s.RequestHistories {
+		s.forgetThrough(historyKey, s.TimeMS-retentionMS)
 	}
 }

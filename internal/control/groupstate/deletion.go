@@ -29,12 +29,48 @@ func (s *State) getDelayStartMS(request *auth.Request) int64 {
 // trackDeletion records an applied request if it schedules a deletion.
 func (s *State) trackDeletion(request *auth.Request, keyIndex int) {
 	key := getDeletionKey(request.KeyID.Shard, keyIndex)
-	delete(s.DeletionDelays, key)
+	s.forgetDeletion(key)
 	if request.Operation != auth.ScheduleDeletion {
 		return
 	}
-	s.markRecentDeletion(key, request.DeletionDelayMS)
+	s.setRecentDeletion(key, RecentDeletion{Shard: request.KeyID.Shard, Slot: uint16(keyIndex), DelayMS: request.DeletionDelayMS, Index: s.Index})
 	s.setDeletionDelay(key, request.DeletionDelayMS)
+}
+
+// forgetDeletion follows a change of a key's record that ends its pending deletion, if any.
+func (s *State) forgetDeletion(key uint64) {
+	if delete(s.DeletionDelays, key); s.splitsSnapshotCore() {
+		delete(s.RecentDeletions, key)
+	}
+}
+
+// moveDelaysToShards runs at the barrier. A shard's chunk has only the delays of pending deletions, and no rule reads another.
+func (s *State) moveDelaysToShards() {
+	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(s.DeletionDelays)), maps.Keys(s.RecentDeletions)) {
+		number, index := splitDeletionKey(key)
+		if _, isPending := slices.BinarySearch(s.Shards[number].Slots.ListPendingDeletions(), index); !isPending {
+			s.forgetDeletion(key)
+		}
+	}
+	for _, shard := range s.Shards {
+		if len(shard.Slots.ListPendingDeletions()) > 0 {
+			shard.chunks.recordsChunk = nil
+		}
+	}
+}
+
+// selectPending returns the elements of values that belong to the pending deletions of a shard.
+func selectPending[Value any](values map[uint64]Value, number uint32, shard *Shard) (selected map[uint64]Value) {
+	for _, index := range shard.Slots.ListPendingDeletions() {
+		key := getDeletionKey(number, index)
+		if value, isFound := values[key]; isFound {
+			if selected == nil {
+				selected = map[uint64]Value{}
+			}
+			selected[key] = value
+		}
+	}
+	return selected
 }
 
 func getDeletionKey(shard uint32, slotIndex int) uint64 { return uint64(shard)<<16 | uint64(slotIndex) }
@@ -45,11 +81,11 @@ func splitDeletionKey(key uint64) (shard uint32, slotIndex int) {
 
 func isPendingDeletion(slot keyring.Slot) bool { return slot.State == keyring.KeyPendingDeletion }
 
-func (s *State) markRecentDeletion(key uint64, delayMS int64) {
+func (s *State) setRecentDeletion(key uint64, deletion RecentDeletion) {
 	if s.RecentDeletions == nil {
 		s.RecentDeletions = map[uint64]RecentDeletion{}
 	}
-	s.RecentDeletions[key] = RecentDeletion{Shard: uint32(key >> 16), Slot: uint16(key), DelayMS: delayMS, Index: s.Index}
+	s.RecentDeletions[key] = deletion
 }
 
 func (s *State) setDeletionDelay(key uint64, delayMS int64) {
@@ -72,6 +108,7 @@ func (s *State) postponeLateDeletions(latestMS int64) {
 		// The reports name the previous tick, so their clocks were read after it.
 		if deletion.Index <= s.TickIndex {
 			delete(s.RecentDeletions, key)
+			s.Shards[deletion.Shard].chunks.recordsChunk = nil
 		}
 	}
 }

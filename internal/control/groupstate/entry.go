@@ -110,6 +110,9 @@ func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 			return s.effects
 		}
 	}
+	if !s.storesImportOrigins() {
+		entry.dropImportOrigins()
+	}
 	run(func() { s.effects.IsSnapshotPoint = entry.IsSnapshotPoint }, err)
 	if entry.Record != nil {
 		run(s.prepareRecord(entry.Record))

@@ -37,14 +37,24 @@ func (s *State) IsEveryShardHeld() bool {
 	return !slices.ContainsFunc(s.Shards, func(shard *Shard) bool { return shard.ErasureHeldUntilMS != math.MaxInt64 })
 }
 
-// resumeErasure ends every hold if next orders that.
+// resumeErasure ends every hold if next orders that. Only this order ends a hold while another branch may exist.
 func (s *State) resumeErasure(next *topology.Topology) {
 	if serial := next.Groups[s.Scope.Group].ErasureSerial; s.topology == nil || serial <= s.topology.Groups[s.Scope.Group].ErasureSerial {
 		return
 	}
+	s.cancelUnrefutedDelays()
 	s.Abandonment.DisputedShards = nil
 	for _, shard := range s.Shards {
 		shard.ErasureHeldUntilMS = 0
+	}
+}
+
+// markDeletion makes the erasures of shard wait for the reports of the present entry.
+func (s *State) markDeletion(shard *Shard) {
+	if s.tracksDeletionsPerShard() {
+		shard.DeletionIndex = s.Index
+	} else {
+		s.DeletionIndex = s.Index
 	}
 }
 
@@ -73,12 +83,15 @@ func (s *State) listErasableSlots(number uint32) (slots []int) {
 
 // scheduleErasures makes the next record of each shard erase the slots whose deletion the reports of a tick cover.
 func (s *State) scheduleErasures(reports []Report) {
-	isReported := len(slices.DeleteFunc(slices.Clone(reports), func(report Report) bool { return report.SettledIndex < s.DeletionIndex })) >= erasureReportCount
+	isReported := func(shard *Shard) bool {
+		index := max(s.DeletionIndex, shard.DeletionIndex)
+		return len(slices.DeleteFunc(slices.Clone(reports), func(report Report) bool { return report.SettledIndex < index })) >= erasureReportCount
+	}
 	s.PostponedErasureCount = 0
 	for number, shard := range s.Shards {
 		deleted := s.listErasableSlots(uint32(number))
 		slots := append(deleted, shard.listUnusedSlots()...)
-		if len(slots) == 0 || !isReported || shard.ErasureHeldUntilMS > s.DelayClockMS || s.Abandonment.DisputedShards[uint32(number)] {
+		if len(slots) == 0 || !isReported(shard) || shard.ErasureHeldUntilMS > s.DelayClockMS || s.Abandonment.DisputedShards[uint32(number)] {
 			s.PostponedErasureCount += len(deleted)
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -141,21 +142,40 @@ func (s *State) prepareImport(request *auth.Request, outcome *Outcome) (func(), 
 	return func() {
 		index := uint16(shard.Slots.Len())
 		shard.AssignmentIndex, outcome.Slots = s.Index, []SlotRange{{Shard: number, FirstSlot: index, Count: 1}}
-		shard.Slots = shard.Slots.Append(keyring.Slot{Scheme: request.Scheme, Owner: request.Owner, Namespace: request.GetNamespace(), Import: newImportRecord(request.Import)}, 1)
+		shard.Slots = shard.Slots.Append(keyring.Slot{
+			Scheme: request.Scheme, Owner: request.Owner, Namespace: request.GetNamespace(), Import: newImportRecord(request.Import), Origin: bip32.Origin(request.Import.Origin),
+		}, 1)
 		shard.Bindings = append(shard.Bindings, keyring.Binding{Digest: digestCreation(request), FirstIndex: index, FirstSlot: uint16(slot), Count: 1})
 		s.GetShardKeys(number).CacheKey(int(index), request.Import.PublicKey)
 		s.effects.ChangedShards = append(s.effects.ChangedShards, number)
 	}, nil
 }
 
-// matchesImport reports whether the key of a placement is the one that request imports.
-func (s *State) matchesImport(request *auth.Request, placement *Placement) bool {
+// checkImportedKey returns a conflict unless the key of a placement is the one that request imports.
+// A request without an origin states none, as those of earlier SDKs do.
+func (s *State) checkImportedKey(request *auth.Request, placement *Placement) *apierror.Error {
 	slots := placement.Outcome.Slots[0]
 	key := s.GetShardKeys(slots.Shard).GetKey(int(slots.FirstSlot))
-	return key.IsImported() && bytes.Equal(key.PublicKey, request.Import.PublicKey) && key.Import.ChainCode == newImportRecord(request.Import).ChainCode
+	if !key.IsImported() || !bytes.Equal(key.PublicKey, request.Import.PublicKey) || key.Import.ChainCode != newImportRecord(request.Import).ChainCode {
+		return apierror.New(apierror.Conflict, "%s names another key, or this one with another chain code", request.DescribeID())
+	}
+	if origin := bip32.Origin(request.Import.Origin); origin != (bip32.Origin{}) && origin != key.Origin {
+		return apierror.New(apierror.Conflict, "%s names this key with depth %d, parent fingerprint %x and child index %d, so its xpub differs from the wallet's, but not its addresses; use a new label for that xpub",
+			request.DescribeID(), key.Origin.Depth, key.Origin.ParentFingerprint, key.Origin.ChildIndex)
+	}
+	return nil
 }
 
-// endReservations runs in a tick, before its erasures. The tweak of an unused slot may be public, so its shares are those of a key, and count as deleted.
+// dropImportOrigins makes an entry what the rules of format 5 decode.
+func (e *Entry) dropImportOrigins() {
+	for _, request := range e.listRequests() {
+		if request.Import != nil {
+			request.Import.Origin = auth.ImportOrigin{}
+		}
+	}
+}
+
+// endReservations runs in a tick. The tweak of an unused slot may be public, so its shares are those of a key, and count as deleted.
 func (s *State) endReservations() {
 	hasEnded := func(r Reservation) bool { return r.EndsAtMS < s.TimeMS }
 	for _, shard := range s.Shards {
@@ -167,7 +187,8 @@ func (s *State) endReservations() {
 		for _, reservation := range imports.Reservations {
 			for slot := reservation.FirstSlot; hasEnded(reservation) && reservation.hasSlot(slot); slot++ {
 				if !isAssigned[slot] {
-					imports.Unused, s.DeletionIndex = append(imports.Unused, slot), s.Index
+					imports.Unused = append(imports.Unused, slot)
+					s.markDeletion(shard)
 				}
 			}
 		}

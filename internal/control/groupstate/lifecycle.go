@@ -7,8 +7,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 )
 
-// UnloggedDenialError refuses an operation with ProtectsOwner without deciding it. The credential does not sign owner_signature,
-// so a member could otherwise remove it from a copy, and have the log reject the owner's own copy too.
+// UnloggedDenialError refuses a request for its owners' signatures without deciding it. Unless the credential has signed
+// those, a member could otherwise alter them in a copy, and have the log reject the owner's own copy too.
 type UnloggedDenialError struct {
 	// Denial is not unwrapped, because prepareRequest records each *apierror.Error as a rejection.
 	Denial error
@@ -28,13 +28,7 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	if key.State == keyring.KeyDeleted {
 		return nil, apierror.New(apierror.KeyDeleted, "key %s is deleted", id)
 	}
-	if err := ownership.VerifyOwner(request, s.Scope.ClusterID, key.Owner); err != nil {
-		if request.Operation.ProtectsOwner() {
-			return nil, &UnloggedDenialError{Denial: err}
-		}
-		return nil, err
-	}
-	if err := ownership.VerifyNewOwner(request, s.topology, key.Owner); err != nil {
+	if err := s.checkKeyOwners(request, key.Owner); err != nil {
 		return nil, err
 	}
 	outcome.Slots = []SlotRange{{Shard: id.Shard, FirstSlot: uint16(key.Index), Count: 1}}
@@ -56,12 +50,24 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	return func() {
 		// A request that ends or restarts a suspended delay is later than any abandoned entry.
 		if isPendingDeletion(shard.Slots.Get(key.Index)) || recovery != key.Recovery {
-			delete(s.Abandonment.Suspended, getDeletionKey(id.Shard, key.Index))
+			s.endSuspension(getDeletionKey(id.Shard, key.Index))
 		}
 		s.replaceSlot(id.Shard, key.Index, slot)
 		s.replaceRecovery(id.Shard, key.Index, recovery)
 		s.trackDeletion(request, key.Index)
 	}, err
+}
+
+// checkKeyOwners is checkOwnerSignatures for a change of a key with owner.
+func (s *State) checkKeyOwners(request *auth.Request, owner auth.Owner) error {
+	err := ownership.VerifyOwner(request, s.Scope.ClusterID, owner)
+	if err == nil {
+		err = ownership.VerifyNewOwner(request, s.topology, owner)
+	}
+	if err != nil && (request.Operation.ProtectsOwner() || s.skipsUncoveredDenials() && !request.CoversOwnerSignatures(s.topology)) {
+		return &UnloggedDenialError{Denial: err}
+	}
+	return err
 }
 
 // prepareRevocation ends a key's sessions in any state, and leaves a pending deletion or recovery as it is.

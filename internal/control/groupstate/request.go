@@ -136,7 +136,9 @@ func (s *State) prepareAttempt(request *auth.Request) (func(), error) {
 		if !outcome.MatchesRequest(request) {
 			return nil, apierror.New(apierror.Conflict, "request ID %q was used for another request", request.RequestID)
 		}
-		return func() { outcome.Index, outcome.ForgetAtMS = s.Index, request.ExpiresAtMS+retentionMS }, nil
+		extended := *outcome
+		extended.Index, extended.ForgetAtMS = s.Index, request.ExpiresAtMS+retentionMS
+		return func() { s.setOutcome(key, extended) }, nil
 	}
 	if err := s.checkAttempt(request); err != nil {
 		return nil, err
@@ -149,6 +151,6 @@ func (s *State) prepareAttempt(request *auth.Request) (func(), error) {
 	change, err := prepare(request, outcome)
 	return func() {
 		change()
-		s.Outcomes[key] = outcome
+		s.setOutcome(key, *outcome)
 	}, err
 }

@@ -1,6 +1,7 @@
 package groupstate
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -12,7 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// These are the rules for a topology.KeyRestore. It only adds records and unused names, so
+// These are the rules for a topology.KeyRestore. It only adds records and unused names, and ends sessions, so
 // its parts can apply in any order and any number of times. branch.go makes the parts.
 
 // RestorePart is the content of topology.KeyRestore.Data.
@@ -50,9 +51,11 @@ type RestoreComparison struct {
 	// MissingItems lists the items of which something would be added.
 	MissingItems []int               `cbor:"1,keyasint,omitempty"`
 	Differences  []RestoreDifference `cbor:"2,keyasint,omitempty"`
+	// RevokedItems lists the other items that have a key whose sessions would end.
+	RevokedItems []int `cbor:"3,keyasint,omitempty"`
 }
 
-// RestoreDifference has the Record 0 for an item without records. A record can have one for its names, and one for its changes.
+// RestoreDifference has the Record 0 for an item without records. A record can have one each for its names, its changes and its sessions.
 type RestoreDifference struct {
 	_            struct{} `cbor:",toarray"`
 	Item, Record int
@@ -66,8 +69,9 @@ type restorePlan struct {
 	// reasons is indexed like indexes, and has at least one element.
 	reasons []recovery.Difference
 	// addedRecords holds positions in RestoreItem.Records.
-	addedRecords []int
-	addedNames   []BranchName
+	// So does revokedRecords, which has the present records whose sessions end.
+	addedRecords, revokedRecords []int
+	addedNames                   []BranchName
 }
 
 const notFound = -1
@@ -120,7 +124,9 @@ func (s *State) planRestore(item *RestoreItem) *restorePlan {
 		case !canHold, len(item.Records) > 1 && s.Shards[source.Shard].Imports != nil:
 			plan.reasons[i] = recovery.LacksShard
 		case index != notFound:
-			plan.reasons[i] = s.findRecordLoss(source, index)
+			if plan.reasons[i] = s.findRecordLoss(source, index); s.lacksRevocation(source, index) {
+				plan.revokedRecords = append(plan.revokedRecords, i)
+			}
 		default:
 			if plan.addedRecords = append(plan.addedRecords, i); s.Shards[source.Shard].ErasureEpochs[int(source.Slot)] != 0 && source.Record.State != keyring.KeyDeleted {
 				plan.reasons[i] = recovery.IsDeleted
@@ -142,20 +148,32 @@ func (s *State) findRecordLoss(source *BranchRecord, index int) recovery.Differe
 	return 0
 }
 
-// compareRecord compares the state, the owner and the pending recovery of source with those of the group's record at index.
-func (s *State) compareRecord(source *BranchRecord, index int) recovery.Difference {
+// lacksRevocation reports whether the branch may have ended sessions that the group's record at index still permits.
+// Anchors have no order, so an older one than the group's counts too. That only makes the owner certify its sessions again.
+func (s *State) lacksRevocation(source *BranchRecord, index int) bool {
+	present := s.Shards[source.Shard].Slots.Get(index)
+	return present.State != keyring.KeyDeleted && !slices.Contains([]keyring.SessionAnchor{{}, present.SessionAnchor, present.RestoredAnchor}, source.Record.SessionAnchor)
+}
+
+// compareRecord compares all of source with the group's record at index and its pending recovery, so a new field counts unless it is excluded here.
+func (s *State) compareRecord(source *BranchRecord, index int) (difference recovery.Difference) {
 	shard := s.Shards[source.Shard]
-	// An outage postpones a deadline, so only an earlier one than the branch's is a difference.
-	pending, sourcePending := cmp.Or(shard.Recoveries[index], &keyring.Recovery{}), cmp.Or(source.Recovery, &keyring.Recovery{})
-	switch present := shard.Slots.Get(index); {
-	case !slices.Equal(present.Owner, source.Record.Owner) || !slices.Equal(pending.Owner, sourcePending.Owner), pending.RecoverAtMS < sourcePending.RecoverAtMS:
-		return recovery.HasOtherRecord
-	case present.State == keyring.KeyDisabled && source.Record.State == keyring.KeyEnabled:
-		return recovery.IsDisabled
-	case present.State != source.Record.State, isPendingDeletion(present) && present.DeleteAtMS < source.Record.DeleteAtMS:
+	present, pending := shard.Slots.Get(index), *cmp.Or(shard.Recoveries[index], &keyring.Recovery{})
+	branch, branchPending := source.Record, *cmp.Or(source.Recovery, &keyring.Recovery{})
+	// lacksRevocation compares the sessions, and each branch has its own indexes.
+	present.SessionAnchor, present.RestoredAnchor, pending.RecentIndex = branch.SessionAnchor, branch.RestoredAnchor, branchPending.RecentIndex
+	// An outage postpones a deadline, so only an earlier one than the branch's is a difference. A deleted key's has no meaning.
+	pending.RecoverAtMS, present.DeleteAtMS = min(pending.RecoverAtMS, branchPending.RecoverAtMS), min(present.DeleteAtMS, branch.DeleteAtMS)
+	if present.State == keyring.KeyDeleted {
+		present.DeleteAtMS = branch.DeleteAtMS
+	}
+	if present.State == keyring.KeyDisabled && branch.State == keyring.KeyEnabled {
+		present.State, difference = branch.State, recovery.IsDisabled
+	}
+	if !bytes.Equal(codec.Marshal([]any{present, pending}), codec.Marshal([]any{branch, branchPending})) {
 		return recovery.HasOtherRecord
 	}
-	return 0
+	return difference
 }
 
 func (s *State) planNames(item *RestoreItem, plan *restorePlan) {
@@ -198,6 +216,8 @@ func (s *State) CompareBranch(part *RestorePart) (comparison RestoreComparison) 
 		plan := s.planRestore(item)
 		if len(plan.addedRecords)+len(plan.addedNames) > 0 {
 			comparison.MissingItems = append(comparison.MissingItems, position)
+		} else if len(plan.revokedRecords) > 0 {
+			comparison.RevokedItems = append(comparison.RevokedItems, position)
 		}
 		for _, name := range plan.addedNames {
 			if routes == nil {
@@ -213,11 +233,14 @@ func (s *State) CompareBranch(part *RestorePart) (comparison RestoreComparison) 
 			}
 		}
 		for record, reason := range plan.reasons {
-			var change recovery.Difference
+			var change, sessions recovery.Difference
+			if slices.Contains(plan.revokedRecords, record) {
+				sessions = recovery.HasEndedSessions
+			}
 			if record < len(plan.indexes) && plan.indexes[record] != notFound && reason != recovery.IsDeleted && reason != recovery.IsReassigned {
 				change = s.compareRecord(&item.Records[record], plan.indexes[record])
 			}
-			for _, found := range []recovery.Difference{reason, change} {
+			for _, found := range []recovery.Difference{reason, change, sessions} {
 				if found != 0 {
 					comparison.Differences = append(comparison.Differences, RestoreDifference{Item: position, Record: record, Reason: found})
 				}
@@ -241,6 +264,11 @@ func (s *State) restoreKeys(order *topology.KeyRestore) {
 	for position := range part.Items {
 		item := &part.Items[position]
 		plan := s.planRestore(item)
+		for _, i := range plan.revokedRecords {
+			if source := &item.Records[i]; s.restoresRevocations() {
+				s.replaceSlot(source.Shard, plan.indexes[i], s.endSessions(s.Shards[source.Shard].Slots.Get(plan.indexes[i]), source))
+			}
+		}
 		for _, i := range plan.addedRecords {
 			plan.indexes[i] = s.addRecord(&item.Records[i])
 		}
@@ -267,6 +295,14 @@ func (s *State) recordRestore(item *RestoreItem, plan *restorePlan) {
 	}
 }
 
+// endSessions returns record with a new anchor. That of source could be an earlier one of this log, and would then revive its sessions.
+func (s *State) endSessions(record keyring.Slot, source *BranchRecord) keyring.Slot {
+	if record.SessionAnchor = s.entryAnchor; s.restoresRevocations() {
+		record.RestoredAnchor = source.Record.SessionAnchor
+	}
+	return record
+}
+
 // addRecord returns the index of the new record. It may share its slot with others.
 func (s *State) addRecord(source *BranchRecord) int {
 	shard, record := s.Shards[source.Shard], source.Record
@@ -274,13 +310,13 @@ func (s *State) addRecord(source *BranchRecord) int {
 	if record.State != keyring.KeyDeleted && shard.ErasureEpochs[int(source.Slot)] == 0 {
 		record.State, record.DeleteAtMS = keyring.KeyDisabled, 0
 	} else {
-		record.State, s.DeletionIndex = keyring.KeyDeleted, s.Index
+		record.State = keyring.KeyDeleted
+		s.markDeletion(shard)
 	}
 	index := shard.Slots.Len()
-	record.SessionAnchor = s.entryAnchor
 	// A creation takes the slot with the next index, and an import the next unreserved one, which may now be in use.
 	shard.IsClosed = shard.IsClosed || shard.Imports != nil || index != int(source.Slot)
-	shard.Slots = shard.Slots.Append(record, 1)
+	shard.Slots = shard.Slots.Append(s.endSessions(record, source), 1)
 	shard.Bindings = append(shard.Bindings, keyring.Binding{Digest: source.Digest, FirstIndex: uint16(index), FirstSlot: source.Slot, Count: 1})
 	if !slices.Contains(s.effects.ChangedShards, source.Shard) {
 		s.effects.ChangedShards = append(s.effects.ChangedShards, source.Shard)

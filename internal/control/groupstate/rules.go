@@ -15,3 +15,24 @@ func (s *State) assumesStartsInEachTerm() bool { return s.HasLatestRules() }
 
 // recordsReplacedKeys: a replacement adds to Seat.ReplacedKeys.
 func (s *State) recordsReplacedKeys() bool { return s.HasLatestRules() }
+
+// tracksDeletionsPerShard: a deletion or an unused import slot delays the erasures of its own shard only, and none of its own tick.
+func (s *State) tracksDeletionsPerShard() bool { return s.HasLatestRules() }
+
+// suspendsOnConflict: a reported conflict suspends the pending deletions and owner recoveries, instead of cancelling them.
+func (s *State) suspendsOnConflict() bool { return s.HasLatestRules() }
+
+// restoresRevocations: a KeyRestore ends the sessions of each key whose sessions the lost branch has ended.
+func (s *State) restoresRevocations() bool { return s.HasLatestRules() }
+
+// skipsUncoveredDenials: the log rejects no change for owners' signatures that the credential has not signed.
+func (s *State) skipsUncoveredDenials() bool { return s.HasLatestRules() }
+
+// tracksExpiryRanges: a credential's forgotten requests are several ranges of expiries, instead of all through one.
+func (s *State) tracksExpiryRanges() bool { return s.HasLatestRules() }
+
+// storesImportOrigins: an entry's auth.Import.Origin counts, instead of being ignored.
+func (s *State) storesImportOrigins() bool { return s.HasLatestRules() }
+
+// splitsSnapshotCore: the outcomes and the delays of deletions are in chunks of their own, instead of the core.
+func (s *State) splitsSnapshotCore() bool { return s.HasLatestRules() }

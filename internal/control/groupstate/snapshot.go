@@ -31,10 +31,12 @@ type manifest struct {
 	PublicKeys []chunkstore.Ref `cbor:"6,keyasint"`
 	// Names has one chunk per nameSegment.
 	Names []chunkstore.Ref `cbor:"7,keyasint"`
+	// Outcomes has one chunk per outcomeSegment.
+	Outcomes []chunkstore.Ref `cbor:"8,keyasint,omitempty"`
 }
 
 func (m *manifest) listChunks() []chunkstore.Ref {
-	return slices.Concat([]chunkstore.Ref{m.Core, m.Topology}, m.Headers, m.Records, m.PublicKeys, m.Names)
+	return slices.Concat([]chunkstore.Ref{m.Core, m.Topology}, m.Headers, m.Records, m.PublicKeys, m.Names, m.Outcomes)
 }
 
 // keyRecords is the part of a Shard that grows with its keys. Each field is immutable once published.
@@ -42,6 +44,9 @@ type keyRecords struct {
 	Slots      keyring.Slots             `cbor:"1,keyasint,omitempty"`
 	Bindings   packedBindings            `cbor:"2,keyasint,omitempty"`
 	Recoveries map[int]*keyring.Recovery `cbor:"3,keyasint,omitempty"`
+	// DeletionDelays and RecentDeletions are the shard's parts of the state's, from format 6 on. A rule that changes one also changes Slots, or clears shardChunks.recordsChunk.
+	DeletionDelays  map[uint64]int64          `cbor:"8,keyasint,omitempty"`
+	RecentDeletions map[uint64]RecentDeletion `cbor:"9,keyasint,omitempty"`
 }
 
 func (shard *Shard) getRecords() keyRecords {
@@ -85,26 +90,29 @@ type headerChunk struct {
 func encodeLater(value any) func() []byte { return func() []byte { return codec.Marshal(value) } }
 
 // CaptureSnapshot returns the state as a tree that later entries do not change. It encodes the core and the changed headers of shards.
-// Key records and names are encoded when the tree is used, on any goroutine, and unchanged ones keep the chunks of the last snapshot.
+// Key records, names and outcomes are encoded when the tree is used, on any goroutine, and unchanged ones keep the chunks of the last snapshot.
 func (s *State) CaptureSnapshot() *chunkstore.Tree {
 	core, format := *s, s.Format
 	core.Shards, core.Placements, core.TopologyDocument = nil, NameTable{}, nil
+	if s.splitsSnapshotCore() {
+		core.Outcomes, core.DeletionDelays, core.RecentDeletions = nil, nil, nil
+	}
 	coreChunk := chunkstore.WrapBytes(codec.Marshal(&core))
 	if c := &s.chunks; c.topologyChunk == nil || !isSameSlice(c.document, s.TopologyDocument) {
 		c.document, c.topologyChunk = s.TopologyDocument, chunkstore.NewChunk(encodeLater(s.TopologyDocument))
 	}
-	topologyChunk, headers, names := s.chunks.topologyChunk, s.captureHeaders(), s.Placements.captureSegments()
+	topologyChunk, headers, names, outcomes := s.chunks.topologyChunk, s.captureHeaders(), s.Placements.captureSegments(), s.captureOutcomes()
 	records, publicKeys := make([]*chunkstore.Chunk, len(s.Shards)), make([]*chunkstore.Chunk, len(s.Shards))
-	for number, shard := range s.Shards {
-		records[number], publicKeys[number] = shard.captureKeys()
+	for number := range s.Shards {
+		records[number], publicKeys[number] = s.captureKeys(uint32(number))
 	}
 	root := chunkstore.NewChunk(func() []byte {
 		return codec.Marshal(manifest{
 			Format: format, Core: coreChunk.GetRef(), Topology: topologyChunk.GetRef(),
-			Headers: listRefs(headers), Records: listRefs(records), PublicKeys: listRefs(publicKeys), Names: listRefs(names),
+			Headers: listRefs(headers), Records: listRefs(records), PublicKeys: listRefs(publicKeys), Names: listRefs(names), Outcomes: listRefs(outcomes),
 		})
 	})
-	return &chunkstore.Tree{Root: root, Children: slices.Concat([]*chunkstore.Chunk{coreChunk, topologyChunk}, headers, records, publicKeys, names)}
+	return &chunkstore.Tree{Root: root, Children: slices.Concat([]*chunkstore.Chunk{coreChunk, topologyChunk}, headers, records, publicKeys, names, outcomes)}
 }
 
 func listRefs(chunks []*chunkstore.Chunk) []chunkstore.Ref {
@@ -159,9 +167,13 @@ func (s *State) captureHeaders() (chunks []*chunkstore.Chunk) {
 	return chunks
 }
 
-func (shard *Shard) captureKeys() (records, publicKeys *chunkstore.Chunk) {
+func (s *State) captureKeys(number uint32) (records, publicKeys *chunkstore.Chunk) {
+	shard := s.Shards[number]
 	c := &shard.chunks
 	if current := shard.getRecords(); c.recordsChunk == nil || !c.records.isIdentical(current) {
+		if s.splitsSnapshotCore() {
+			current.DeletionDelays, current.RecentDeletions = selectPending(s.DeletionDelays, number, shard), selectPending(s.RecentDeletions, number, shard)
+		}
 		c.records, c.recordsChunk = current, chunkstore.NewChunk(current.encode)
 	}
 	if c.publicKeysChunk == nil {
@@ -225,7 +237,7 @@ func LoadSnapshot(root []byte, readChunk chunkstore.ReadFunc, operatorKey roster
 		return nil, nil, err
 	}
 	s, l := &State{operatorKey: operatorKey}, &snapshotLoader{readChunk: readChunk, tree: chunkstore.Tree{Root: chunkstore.WrapBytes(root)}}
-	for _, loadPart := range []func(*snapshotLoader, *manifest) error{s.loadCore, s.loadTopology, s.loadHeaders, s.loadKeys, s.Placements.loadSegments} {
+	for _, loadPart := range []func(*snapshotLoader, *manifest) error{s.loadCore, s.loadTopology, s.loadHeaders, s.loadKeys, s.Placements.loadSegments, s.loadOutcomes} {
 		if err := loadPart(l, m); err != nil {
 			return nil, nil, err
 		}
@@ -234,7 +246,7 @@ func LoadSnapshot(root []byte, readChunk chunkstore.ReadFunc, operatorKey roster
 	return s, &l.tree, nil
 }
 
-// LoadSnapshotCore is LoadSnapshot without the shards and the names.
+// LoadSnapshotCore is LoadSnapshot without the shards, the names and the outcomes.
 func LoadSnapshotCore(root []byte, readChunk chunkstore.ReadFunc, operatorKey roster.Key) (*State, error) {
 	m, err := decodeManifest(root)
 	if err != nil {
@@ -307,6 +319,12 @@ func (s *State) loadKeys(l *snapshotLoader, m *manifest) error {
 			return fmt.Errorf("shard %d: %w", number, err)
 		}
 		shard.setRecords(records)
+		for key, delayMS := range records.DeletionDelays {
+			s.setDeletionDelay(key, delayMS)
+		}
+		for key, deletion := range records.RecentDeletions {
+			s.setRecentDeletion(key, deletion)
+		}
 		shard.chunks = shardChunks{records, l.addChunk(m.Records[number], records.encode), l.addBytes(m.PublicKeys[number], publicKeys)}
 	}
 	return nil

@@ -123,6 +123,8 @@ type Shard struct {
 	ErasureHeldUntilMS int64 `cbor:"111,keyasint,omitempty"`
 	// Imports is nil unless the shard serves only imports.
 	Imports *ImportSlots `cbor:"240,keyasint,omitempty"`
+	// DeletionIndex is the last entry of format 6 that made a key of the shard deleted, or an import slot unused.
+	DeletionIndex uint64 `cbor:"600,keyasint,omitempty"`
 
 	keyCache []keyring.CachedKey
 	chunks   shardChunks
@@ -152,7 +154,7 @@ type State struct {
 	Roster roster.Roster    `cbor:"4,keyasint"`
 	Seats  [seat.Count]Seat `cbor:"5,keyasint"`
 	Shards []*Shard         `cbor:"6,keyasint"`
-	// Outcomes remembers the changes other than creations until they expire.
+	// Outcomes remembers the changes other than creations until they expire. setOutcome adds to it.
 	Outcomes map[RequestKey]*Outcome `cbor:"7,keyasint"`
 	// TimeMS and TickIndex belong to the last tick.
 	TimeMS           int64  `cbor:"8,keyasint"`
@@ -182,7 +184,7 @@ type State struct {
 	DeletionDelays map[uint64]int64 `cbor:"61,keyasint,omitempty"`
 	// Abandonment is zero until the first recovery order.
 	Abandonment Abandonment `cbor:"110,keyasint"`
-	// DeletionIndex is the last entry that made a key deleted.
+	// DeletionIndex is Shard.DeletionIndex for all shards, and for the entries before format 6.
 	DeletionIndex uint64 `cbor:"111,keyasint,omitempty"`
 	// PostponedErasureCount is the number of slots that the last tick would have erased but for a hold or too few reports.
 	PostponedErasureCount int `cbor:"112,keyasint,omitempty"`
@@ -197,6 +199,9 @@ type State struct {
 	Checkpoints []LoggedCheckpoint `cbor:"130,keyasint,omitempty"`
 	// SessionAnchor is that of the last recovery order, which may have undone any revocation of sessions.
 	SessionAnchor keyring.SessionAnchor `cbor:"240,keyasint,omitzero"`
+	Conflict      Conflict              `cbor:"600,keyasint,omitzero"`
+	// LaterExpiries is indexed like RequestHistories. It holds the ranges above RequestHistory.LatestExpiryMS, in ascending order.
+	LaterExpiries map[string][]ExpiryRange `cbor:"601,keyasint,omitempty"`
 
 	// entryAnchor belongs to the entry that is being applied.
 	entryAnchor keyring.SessionAnchor
@@ -204,6 +209,8 @@ type State struct {
 	capacity    capacity
 	overview    *ShardOverview
 	chunks      stateChunks
+	// outcomeSegments holds Outcomes from format 6 on.
+	outcomeSegments []outcomeSegment
 	// topology is the parsed TopologyDocument without RevokedCredentials, or nil before the first one.
 	topology                    *topology.Topology
 	loggedCache, candidateCache documentCache

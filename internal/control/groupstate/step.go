@@ -118,8 +118,8 @@ func (s *State) checkNamedKeys(request, name *auth.Request, placement *Placement
 			conflict.Message += "; a label alone names a key of each scheme, so omit the request ID for a further key"
 		}
 		return conflict
-	case name.Import != nil && !s.matchesImport(name, placement):
-		return apierror.New(apierror.Conflict, "%s names another key, or this one with another chain code", name.DescribeID())
+	case name.Import != nil && s.checkImportedKey(name, placement) != nil:
+		return s.checkImportedKey(name, placement)
 	case max(route.BatchIndex, name.BatchIndex) > 0 && route.BatchSize != placement.BatchSize:
 		return placement.newBatchSizeConflict(name)
 	case s.findOtherLabel(request, name) != nil:

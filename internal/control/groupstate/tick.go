@@ -90,8 +90,14 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 		for i := range behind.All() {
 			s.markBehind(i, previousTickMS)
 		}
-		s.endReservations()
-		s.scheduleErasures(reports)
+		// No report covers this entry, so what it deletes must follow its erasures.
+		if s.tracksDeletionsPerShard() {
+			s.scheduleErasures(reports)
+			s.endReservations()
+		} else {
+			s.endReservations()
+			s.scheduleErasures(reports)
+		}
 		s.advanceDelays(clocks)
 		s.TickIndex, s.effects.HasTick = s.Index, true
 		// A group of the first release has no slot that was generated for the purpose.
@@ -146,7 +152,7 @@ func (s *State) completeDeletions(earliestMS int64) {
 				slot.State = keyring.KeyDeleted
 				s.replaceSlot(uint32(number), i, slot)
 				s.recordDeletion(uint32(number), i)
-				delete(s.DeletionDelays, getDeletionKey(uint32(number), i))
+				s.forgetDeletion(getDeletionKey(uint32(number), i))
 			}
 		}
 	}

@@ -174,6 +174,10 @@ func (m *Member) listRecoveryAlerts() (alerts []Alert) {
 		"the shares of %d deleted keys stay, because fewer than 5 members report, or a lost branch of the log may use their slots", m.state.PostponedErasureCount)
 	raise(m.topology.Groups[m.config.Group].IsSigningHeld, AlertSigningHeld, "the group was recovered from its snapshots, and signs nothing until an order resumes signing")
 	raise(len(a.Suspended) > 0, AlertDelaysSuspended, "%d deletions and owner recoveries are suspended until nodes %v return", len(a.Suspended), m.listNodes(a.Awaited))
+	conflict := &m.state.Conflict
+	raise(len(a.Suspended) == 0 && len(conflict.Suspended) > 0, AlertDelaysSuspended,
+		"%d deletions and owner recoveries are suspended after a reported conflict, because nodes %v may have had another branch of the log; `dilmun fleet resume-erasure` cancels them",
+		len(conflict.Suspended), m.listNodes(seat.Full&^conflict.Followers|conflict.Renewed))
 	var ids []string
 	for _, key := range m.state.ListCancelledKeys(maxListedShardCount) {
 		ids = append(ids, key.ID.String())

@@ -270,8 +270,9 @@ func (pending *pendingRequest) checkAccess(view *View, outcome *groupstate.Outco
 // checkUndecided returns the reason for which the log will not decide the request, or nil.
 func (pending *pendingRequest) checkUndecided(view *View) error {
 	operation := pending.request.Operation
-	// The log decides a creation whose credential has signed its owners' signatures.
-	mayBeDenied := operation.ProtectsOwner() || operation == auth.CreateKey && len(pending.request.NewOwnerSignatures) > 0 && !pending.request.CoversOwnerSignatures(view.Topology)
+	// The log decides any other request whose credential has signed its owners' signatures.
+	checksOwners := operation.RequiresOwner() || operation == auth.CreateKey && len(pending.request.NewOwnerSignatures) > 0
+	mayBeDenied := operation.ProtectsOwner() || checksOwners && !pending.request.CoversOwnerSignatures(view.Topology)
 	if err := pending.request.Authenticate(view.Topology); err != nil || !mayBeDenied {
 		return err
 	}

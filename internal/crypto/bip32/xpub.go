@@ -21,6 +21,13 @@ const (
 	Testnet Version = 0x043587cf
 )
 
+// Origin is the position of an extended key in its wallet, which its xpub states. It is zero for a master key.
+type Origin struct {
+	Depth             uint8   `cbor:"1,keyasint,omitzero"`
+	ParentFingerprint [4]byte `cbor:"2,keyasint,omitzero"`
+	ChildIndex        uint32  `cbor:"3,keyasint,omitzero"`
+}
+
 // FormatXpub returns the serialization of k.
 func (k ExtendedKey) FormatXpub(version Version) string {
 	data := binary.BigEndian.AppendUint32(nil, uint32(version))

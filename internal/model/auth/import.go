@@ -2,6 +2,7 @@ package auth
 
 import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/possession"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -9,7 +10,7 @@ import (
 
 const chainCodeSize, recipientSize = 32, 32
 
-// Import makes a creation adopt an existing key. A lookup has only PublicKey and ChainCode.
+// Import makes a creation adopt an existing key. A lookup has only PublicKey, ChainCode and Origin.
 type Import struct {
 	// PublicKey is the compressed point.
 	PublicKey []byte `cbor:"1,keyasint"`
@@ -23,12 +24,29 @@ type Import struct {
 	// Proof shows that the request is by a holder of the private key. Whoever sees Tweak could otherwise
 	// import the key with other owners, on a branch of the log that lacks this request.
 	Proof []byte `cbor:"6,keyasint,omitempty"`
+	// Origin needs ChainCode, unless it is zero.
+	Origin ImportOrigin `cbor:"7,keyasint,omitzero"`
+}
+
+// ImportOrigin is a bip32.Origin in a request.
+type ImportOrigin bip32.Origin
+
+// UnmarshalCBOR treats a malformed value as zero. Log format 5 ignores it whatever its type, and a stored entry must decode as it did then.
+func (o *ImportOrigin) UnmarshalCBOR(data []byte) error {
+	if codec.Unmarshal(data, (*bip32.Origin)(o)) != nil {
+		*o = ImportOrigin{}
+	}
+	return nil
 }
 
 func (i *Import) appendFields(body []byte) []byte {
 	body = appendHex(body, "import_public_key", i.PublicKey)
 	if len(i.ChainCode) > 0 {
 		body = appendHex(body, "import_chain_code", i.ChainCode)
+	}
+	if origin := i.Origin; origin != (ImportOrigin{}) {
+		body = appendHex(appendNumber(body, "import_depth", int64(origin.Depth)), "import_parent_fingerprint", origin.ParentFingerprint[:])
+		body = appendNumber(body, "import_child_index", int64(origin.ChildIndex))
 	}
 	if len(i.Tweak) > 0 {
 		body = appendNumber(appendNumber(body, "import_shard", int64(i.Shard)), "import_slot", int64(i.Slot))
@@ -46,6 +64,9 @@ func (r *Request) validateImport() error {
 		return newInvalidArgument("the imported public_key has %d bytes, expected a compressed point of %d", len(imported.PublicKey), r.Scheme.GetCurve().GetPointSize())
 	case len(imported.ChainCode) > 0 && (r.Scheme == keyid.Ed25519 || len(imported.ChainCode) != chainCodeSize || [chainCodeSize]byte(imported.ChainCode) == [chainCodeSize]byte{}):
 		return newInvalidArgument("the imported chain_code has %d bytes, expected none, or for a secp256k1 key %d that are not all 0", len(imported.ChainCode), chainCodeSize)
+	case imported.Origin != ImportOrigin{} && (imported.Origin.Depth == 0 || len(imported.ChainCode) == 0):
+		return newInvalidArgument("the import has depth %d and a chain_code of %d bytes; a depth, parent_fingerprint or child_index needs a chain_code and a depth above 0",
+			imported.Origin.Depth, len(imported.ChainCode))
 	case r.FindOnly && (imported.Shard != 0 || imported.Slot != 0 || len(imported.Tweak)+len(imported.Proof) > 0):
 		return newInvalidArgument("find_only takes no shard, slot, tweak or proof of an import")
 	case !r.FindOnly && (len(imported.Tweak) != curve.ScalarSize || len(imported.Proof) != possession.GetProofSize(r.Scheme.GetCurve())):

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
@@ -67,6 +68,7 @@ type Key struct {
 	// Namespace is empty for the default one.
 	Namespace string
 	Import    Import
+	Origin    bip32.Origin
 	// Recovery is nil unless one is pending.
 	Recovery *Recovery
 	// Epoch is the epoch of the key's shard in this member's certified log.
@@ -107,8 +109,9 @@ func (s *ShardKeys) getRecord(index int) Key {
 	slot, digest := s.Bindings.LocateRecord(index)
 	return Key{
 		ID: keyid.ID{Slot: uint16(slot), Scheme: record.Scheme}, Index: index, Owner: record.Owner, State: record.State, DeleteAtMS: record.DeleteAtMS,
-		Recovery: s.Recoveries[index], Epoch: s.Epoch, Namespace: record.Namespace, Import: record.Import, sessionAnchors: [2]SessionAnchor{s.SessionAnchor, record.SessionAnchor},
-		chainSeed: s.ChainSeed, creationDigest: digest, generatedKey: s.PublicKeys[slot*size : (slot+1)*size : (slot+1)*size],
+		Recovery: s.Recoveries[index], Epoch: s.Epoch, Namespace: record.Namespace, Import: record.Import, Origin: record.Origin,
+		sessionAnchors: [2]SessionAnchor{s.SessionAnchor, record.SessionAnchor},
+		chainSeed:      s.ChainSeed, creationDigest: digest, generatedKey: s.PublicKeys[slot*size : (slot+1)*size : (slot+1)*size],
 	}
 }
 

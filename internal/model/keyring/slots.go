@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
@@ -26,6 +27,10 @@ type Slot struct {
 	Import Import `cbor:"240,keyasint,omitzero"`
 	// SessionAnchor is the log's hash at the last entry that ended the key's sessions, or zero.
 	SessionAnchor SessionAnchor `cbor:"241,keyasint,omitzero"`
+	// RestoredAnchor is the SessionAnchor of the last lost branch for which a restore ended the key's sessions, so that a repetition ends none.
+	RestoredAnchor SessionAnchor `cbor:"243,keyasint,omitzero"`
+	// Origin is zero unless the key was imported as an extended key below a master key.
+	Origin bip32.Origin `cbor:"244,keyasint,omitzero"`
 }
 
 // SessionAnchor is the start of a hash of the log, so nobody can certify a session key for the time after the next one.

@@ -23,6 +23,8 @@ const (
 	HasOtherRecord
 	// IsDisabled is for a key that differs only in being disabled in the group and enabled on the branch, as each restored key is.
 	IsDisabled
+	// HasEndedSessions is for a key whose sessions the branch may have ended. The order ends them in the group too.
+	HasEndedSessions
 )
 
 // IsLoss reports whether a client of the lost branch may not get its key back.

@@ -81,9 +81,10 @@ func (o *Order) Describe() string {
 	case OrderResumeSigning:
 		return fmt.Sprintf("Let group %d SIGN again after its recovery order %d. A key that was disabled or given another owner in the last seconds before its logs were lost signs as before, unless that change was repeated.", group, o.Serial)
 	case OrderResumeErasure:
-		return fmt.Sprintf("Let group %d ERASE its deleted keys again. A key that only a lost branch of its log has, and that shares the slot of a deleted one, is then lost.", group)
+		return fmt.Sprintf("Let group %d ERASE its deleted keys again. A key that only a lost branch of its log has, and that shares the slot of a deleted one, is then lost. "+
+			"Each deletion and owner recovery that a conflict still suspends is CANCELLED.", group)
 	case OrderLostShards:
-		return fmt.Sprintf("GIVE UP the keys in shards %v of group %d, of which fewer than 4 shares remain. A replacement may then erase those shares, "+
+		return fmt.Sprintf("GIVE UP the keys in shards %v of group %d, of which fewer than 4 shares remain. A replacement no longer protects those shares, "+
 			"and a shard file of an earlier epoch that is put back may be unusable.", o.LostShards.Shards, group)
 	case OrderKeyRecovery:
 		return describeKeyRecovery(group, &o.KeyRecovery)

@@ -78,15 +78,16 @@ func adviseMissingLogs(group uint16, status *recovery.Status) (options []string)
 }
 
 var differenceTexts = map[recovery.Difference]string{
-	recovery.LacksShard:     "cannot be restored: the group lacks its shard",
-	recovery.IsDeleted:      "cannot sign: the group has deleted it, or has erased its slot",
-	recovery.IsReassigned:   "cannot be restored: it is from before release 6f5d503, and the group has given it to another request",
-	recovery.LacksName:      "does not get a label or request ID back, because that names another key, or a key of its batch is missing",
-	recovery.HasOtherRoute:  "was used differently on both branches, and the group keeps its own; compare the creations in their audit logs",
-	recovery.HasUnsureRoute: "gets its label or request ID back, but an earlier release may have led that to another group; check it with a lookup",
-	recovery.GainsName:      "gets a further label or request ID, and may then have two labels",
-	recovery.HasOtherRecord: "has another state, owner or pending recovery on the lost branch, and the group keeps its own; repeat any lost change from the audit log",
-	recovery.IsDisabled:     "is disabled, as each restored key is, and was enabled on the lost branch",
+	recovery.LacksShard:       "cannot be restored: the group lacks its shard",
+	recovery.IsDeleted:        "cannot sign: the group has deleted it, or has erased its slot",
+	recovery.IsReassigned:     "cannot be restored: it is from before release 6f5d503, and the group has given it to another request",
+	recovery.LacksName:        "does not get a label or request ID back, because that names another key, or a key of its batch is missing",
+	recovery.HasOtherRoute:    "was used differently on both branches, and the group keeps its own; compare the creations in their audit logs",
+	recovery.HasUnsureRoute:   "gets its label or request ID back, but an earlier release may have led that to another group; check it with a lookup",
+	recovery.GainsName:        "gets a further label or request ID, and may then have two labels",
+	recovery.HasOtherRecord:   "has another state, owner or pending recovery on the lost branch, and the group keeps its own; repeat any lost change from the audit log",
+	recovery.IsDisabled:       "is disabled, as each restored key is, and was enabled on the lost branch",
+	recovery.HasEndedSessions: "may have had its sessions revoked on the lost branch, so the group ends them; its owner can certify new ones",
 }
 
 // DescribeDifference completes a sentence about a key or a name of a lost branch.

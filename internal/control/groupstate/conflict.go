@@ -1,0 +1,78 @@
+package groupstate
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// These are the rules for a Report with HasConflict, which one corrupt member can cause. If the other branch exists, it may
+// have assigned any free slot, and may have cancelled any pending deletion or owner recovery.
+
+// refutationSeatCount members on this log show that no other branch has acknowledged a change. That takes 4 members,
+// so 3 of them would have to be corrupt, or restored unnoticed.
+const refutationSeatCount = seat.Count - 1
+
+// Conflict is the effect of the reported conflicts on the delays.
+type Conflict struct {
+	// Suspended is like Abandonment.Suspended. Index is the last entry that added a key to it.
+	Suspended map[uint64]bool `cbor:"1,keyasint,omitempty"`
+	Index     uint64          `cbor:"2,keyasint,omitempty"`
+	// Followers holds the seats that have reported the entry at Index.
+	Followers seat.Set `cbor:"3,keyasint,omitempty"`
+	// Renewed holds the seats that have rejoined or were replaced since the last tick without a conflict. Their former logs may be the other branch.
+	Renewed seat.Set `cbor:"4,keyasint,omitempty"`
+}
+
+// IsZero reports whether the encoding of the state omits c.
+func (c Conflict) IsZero() bool { return len(c.Suspended) == 0 && c.Index == 0 && c.Renewed == 0 }
+
+// holdEveryShard follows the report of a conflict. If no order has suspended the delays, the first such report does.
+func (s *State) holdEveryShard() {
+	suspended := &s.Abandonment.Suspended
+	if s.suspendsOnConflict() {
+		suspended = &s.Conflict.Suspended
+	}
+	previousCount := len(s.Conflict.Suspended)
+	for number, shard := range s.Shards {
+		if s.Abandonment.Awaited == 0 && shard.ErasureHeldUntilMS != math.MaxInt64 {
+			*suspended = s.addPendingDelays(*suspended, uint32(number))
+		}
+		shard.ErasureHeldUntilMS = math.MaxInt64
+	}
+	if !s.suspendsOnConflict() {
+		s.recordLoss()
+		return
+	}
+	// The return of the abandoned members says nothing about a conflict among the others.
+	for key := range s.Abandonment.Suspended {
+		*suspended = addElement(*suspended, key)
+	}
+	if len(*suspended) > previousCount {
+		s.Conflict.Index, s.Conflict.Followers = s.Index, 0
+	}
+}
+
+// observeFollowers follows holdEveryShard in a tick, and lets the delays run again once the reports refute the conflict. The erasure hold stays.
+func (s *State) observeFollowers(reports []Report) {
+	c := &s.Conflict
+	for _, report := range reports {
+		if len(c.Suspended) > 0 && report.SettledIndex >= c.Index {
+			c.Followers = c.Followers.With(report.Seat)
+		}
+	}
+	if len(c.Suspended) == 0 || (c.Followers&^c.Renewed).GetSize() >= refutationSeatCount {
+		*c = Conflict{Renewed: c.Renewed}
+	}
+	if len(c.Suspended) == 0 && !slices.ContainsFunc(reports, func(report Report) bool { return report.HasConflict }) {
+		c.Renewed = 0
+	}
+}
+
+// cancelUnrefutedDelays follows the order that gives up the other branch. That may have acknowledged a cancellation, and a wrong cancellation loses no key.
+func (s *State) cancelUnrefutedDelays() {
+	s.cancelDelays(slices.Sorted(maps.Keys(s.Conflict.Suspended)))
+	s.Conflict = Conflict{Renewed: s.Conflict.Renewed}
+}
