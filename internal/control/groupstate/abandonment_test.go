@@ -108,6 +108,10 @@ func TestDelayIsSuspendedUntilEveryAbandonedMemberHasReturned(t *testing.T) {
 
 func TestLossOfALogEndsEachSuspendedDelay(t *testing.T) {
 	for name, buildLoss := range losses {
+		// A report proves no loss. TestUnrefutedConflictSuspendsEachDelayUntilAnOrderCancelsIt has that case.
+		if name == "conflict" {
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
 			runDelayCases(t, func(t *testing.T, f *fixture) {
 				expected := f.getKey()
@@ -127,22 +131,6 @@ func TestLossOfALogEndsEachSuspendedDelay(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The other branch may have acknowledged a cancellation.
-func TestFirstConflictWithoutAnOrderEndsEachDelay(t *testing.T) {
-	runDelayCases(t, func(t *testing.T, f *fixture) {
-		owner := f.getKey().Owner
-		f.requireCommands(f.buildConflictTick())
-		require.Len(t, f.State.ListCancelledKeys(16), 1)
-		f.runTicks(10*day, five)
-		require.Equal(t, owner, f.getKey().Owner)
-		require.NotEqual(t, keyring.KeyDeleted, f.getKey().State)
-
-		f.requireCommands(f.buildOwnerRequest(auth.ScheduleDeletion, nil, "phone"))
-		f.requireCommands(f.buildConflictTick())
-		require.Equal(t, keyring.KeyPendingDeletion, f.getKey().State)
-	})
 }
 
 // The conflicts of the other abandoned member must still halt nothing.

@@ -36,6 +36,7 @@ func TestByteOrderMarkAndTextUserHandleAreAcceptedFromFormat4On(t *testing.T) {
 		}
 		passkey.ClientDataPrefix = "\uFEFF\uFEFF"
 		command := buildCommand(current)
+		command.Request.SignWithOwnerSignatures(testScope.ClusterID, credentialKey)
 		current.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{command}), [32]byte{})
 		require.Equal(t, apierror.PermissionDenied, current.State.FindDecision(command.Request).Err.Code)
 	}

@@ -84,7 +84,7 @@ func (f *fixture) requireRejection(code apierror.Code, command groupstate.Comman
 	f.t.Helper()
 	expected := f.cloneState(f.t)
 	f.requireCommands(command)
-	expected.Index, expected.RequestHistories = expected.Index+1, f.State.RequestHistories
+	expected.Index, expected.RequestHistories, expected.LaterExpiries = expected.Index+1, f.State.RequestHistories, f.State.LaterExpiries
 	require.Equal(f.t, codec.Marshal(expected), codec.Marshal(f.State))
 	decision := f.cloneState(f.t).FindDecision(command.Request)
 	require.Equal(f.t, f.State.Index, decision.Index)

@@ -5,27 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
-
-// The credential signs only the statement, which no SDK does. TestCopyWithOtherOwnerSignaturesVoidsNoChange is the control.
-func TestCopyWithoutTheOwnersSignatureVoidsNoChangeOfOwner(t *testing.T) {
-	f := newRecoveryFixture(t)
-	owner := f.encodeOwners("backup", "phone")
-	change := f.buildOwnerRequest(auth.SetOwner, owner, "phone")
-	control := f.cloneState(t)
-	applyCommands(t, control, groupstate.FormatVersion, change)
-	require.EqualValues(t, owner, control.GetShardKeys(0).GetKey(0).Owner)
-
-	stripped := *change.Request
-	stripped.OwnerSignature = nil
-	f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Request: &stripped}, change}), [32]byte{})
-	testenv.ExpectLimit(t, "A corrupt member has an owner's change rejected", func(t require.TestingT) { require.EqualValues(t, owner, f.getKey().Owner) })
-}
 
 // A corrupt leader can certify both branches just after an upgrade from release 5de5922.
 func TestBranchesOfFormat2GiveNoKeyToTwoOwners(t *testing.T) {

@@ -82,7 +82,7 @@ func TestRecoveryReplacesOnlyTheOwnersAtTheEndOfItsDelay(t *testing.T) {
 	require.Equal(t, f.encodeOwners("backup", "replacement"), key.Owner)
 	require.Nil(t, key.Recovery)
 	require.Equal(t, keyring.KeyDisabled, key.State)
-	f.requireRejection(apierror.PermissionDenied, f.buildOwnerRequest(auth.SetOwner, f.encodeOwners("", "phone"), "phone", "phone"))
+	f.requireOwnerDenial(f.buildOwnerRequest(auth.SetOwner, f.encodeOwners("", "phone"), "phone", "phone"))
 }
 
 // A leader applies a request 8 days after its expiry, before a tick that it collected in time.
@@ -113,7 +113,7 @@ func TestEachChangeByAnOwnerEndsARecoveryForGood(t *testing.T) {
 			if command := f.buildOwnerRequest(operation, owner, signer); operation == auth.CancelRecovery {
 				require.ErrorContains(t, f.requireNoEffect(nil, command), "permission_denied")
 			} else {
-				f.requireRejection(apierror.PermissionDenied, command)
+				f.requireOwnerDenial(command)
 			}
 		}
 		f.requireCommands(f.buildOwnerRequest(operation, owner, "laptop"))
@@ -134,7 +134,7 @@ func TestOwnerChangesNeedTheirSignatures(t *testing.T) {
 		f.buildOwnerRequest(auth.SetOwner, f.encodeOwners("paper", "phone"), "phone", "phone"),
 		f.buildOwnerRequest(auth.SetOwner, f.encodeOwners("", "laptop"), "phone"),
 	} {
-		f.requireRejection(apierror.PermissionDenied, command)
+		f.requireOwnerDenial(command)
 	}
 	require.ErrorContains(t, f.requireNoEffect(nil, f.buildOwnerRequest(auth.StartRecovery, f.encodeOwners("paper", "tablet"), "backup", "paper", "tablet")), "only the owners")
 
@@ -148,9 +148,9 @@ func TestOwnerChangesNeedTheirSignatures(t *testing.T) {
 	removal.Request.RemoveRecoveryOwner, removal.Request.NewOwnerSignatures = true, nil
 	f.requireCommands(f.signOwnerRequest(removal, "phone", "tablet"))
 	require.Equal(t, f.encodeOwners("", "phone", "tablet"), f.getKey().Owner)
-	f.requireRejection(apierror.PermissionDenied, f.buildRecoveryRequest("watch"))
+	f.requireOwnerDenial(f.buildRecoveryRequest("watch"))
 	ownerless := newFixture(t, testScope)
-	ownerless.requireRejection(apierror.PermissionDenied, ownerless.buildRecoveryRequest("watch"))
+	ownerless.requireOwnerDenial(ownerless.buildRecoveryRequest("watch"))
 }
 
 func TestCopyWithoutTheOwnersSignatureVoidsNoCancellation(t *testing.T) {
