@@ -57,16 +57,25 @@ func (c *cluster) replaceAwaitedNodes(waitingNode int, nodes ...int) {
 // restoreBesideStaleNodes creates a key with nodes 3 to 6, and leaves nodes 0 to 3 running without it.
 func (c *cluster) restoreBesideStaleNodes(options client.CreateOptions) client.Key {
 	c.t.Helper()
+	var key *client.Key
+	c.loseChangeBesideStaleNodes(func() (err error) {
+		key, err = c.sdk.CreateKey(c.ctx, keyid.Ed25519, options)
+		return err
+	})
+	return *key
+}
+
+// loseChangeBesideStaleNodes is restoreBesideStaleNodes for any change.
+func (c *cluster) loseChangeBesideStaleNodes(change func() error) {
+	c.t.Helper()
 	c.applyFault(history.ActionKill, 0, 1, 2)
 	image := c.copyDisk(3)
 	c.waitForQuorum(3, 4, 5, 6)
-	key, err := c.sdk.CreateKey(c.ctx, keyid.Ed25519, options)
-	require.NoError(c.t, err)
+	require.NoError(c.t, change())
 	c.applyFault(history.ActionKill, 4, 5, 6)
 	c.rebootMachines(3)
 	c.restoreDisk(image)
 	c.applyFault(history.ActionStart, 0, 1, 2, 3)
-	return *key
 }
 
 func TestWrongDeclareIntactSignsAndGivesNoKeyTwice(t *testing.T) {

@@ -64,10 +64,11 @@ func (c *nodeRestoreKeysCommand) Run(ctx context.Context, session *operatorSessi
 		return err
 	}
 	group := branch.Scope.Group
-	missing, differences, err := session.compareBranch(ctx, branch, branch.ListRestoreItems())
+	comparison, err := session.compareBranch(ctx, branch, branch.ListRestoreItems())
 	if err != nil {
 		return err
 	}
+	differences := comparison.differences
 	// The gravest differences come last, because each restored key can have a line.
 	slices.SortStableFunc(differences, func(a, b branchDifference) int { return cmp.Compare(b.reason, a.reason) })
 	for _, difference := range differences {
@@ -75,34 +76,21 @@ func (c *nodeRestoreKeysCommand) Run(ctx context.Context, session *operatorSessi
 	}
 	ids, enabledIDs := []string{}, []string{}
 	var lines []string
-	for _, part := range branch.SplitRestoreItems(missing, groupstate.MaxRestorePartSize) {
-		var partIDs []string
-		for _, item := range part.Items {
-			for _, record := range item.Records {
-				id := branch.GetRecordID(record).String()
-				if partIDs = append(partIDs, id); record.Record.State == keyring.KeyEnabled {
-					enabledIDs, lines = append(enabledIDs, id), append(lines, id)
-				} else {
-					lines = append(lines, id+" (not enabled on the lost branch)")
-				}
+	for _, item := range comparison.missing {
+		for _, record := range item.Records {
+			id := branch.GetRecordID(record).String()
+			if ids = append(ids, id); record.Record.State == keyring.KeyEnabled {
+				enabledIDs, lines = append(enabledIDs, id), append(lines, id)
+			} else {
+				lines = append(lines, id+" (not enabled on the lost branch)")
 			}
 		}
-		if err := session.RestoreKeys(group, topology.KeyRestore{KeyCount: len(partIDs), Data: codec.Marshal(part)}); err != nil {
-			return adviseRepetition(err)
-		}
-		if _, err := session.sendOrders(ctx); err != nil {
-			return fmt.Errorf("%w\nRepeat the command", err)
-		}
-		ids = append(ids, partIDs...)
 	}
-	if missing, _, err = session.compareBranch(ctx, branch, missing); err != nil {
-		return err
-	} else if len(missing) > 0 {
-		return fmt.Errorf("group %d still lacks %d batches of keys or names; repeat the command", group, len(missing))
-	}
-	if err := session.endErasureHold(ctx, group); err != nil {
+	if err := session.restoreItems(ctx, branch, slices.Concat(comparison.revoked, comparison.missing)); err != nil {
 		return err
 	}
+	// Nothing ties the file to the branch that caused an erasure hold, so only the operator can know that no other log has keys.
+	fmt.Fprintf(os.Stderr, "dilmun: an erasure hold stays; once the longest log of every lost branch is restored, end it with `dilmun fleet resume-erasure --group %d`\n", group)
 	if err := session.app.printResult(object{"key_ids": ids, "enabled_key_ids": enabledIDs, "differences": differences},
 		"The lost branch ends at index %d. The group has added what it lacked of these %d keys and their names. An added key is disabled; if it was enabled, check its owner, and enable it.\n%s",
 		branch.Index, len(ids), strings.Join(lines, "\n")); err != nil {
@@ -112,6 +100,27 @@ func (c *nodeRestoreKeysCommand) Run(ctx context.Context, session *operatorSessi
 		return fmt.Errorf("%d of the differences above are keys or names that cannot be restored", lossCount)
 	}
 	return nil
+}
+
+// restoreItems orders items of branch, and checks that the group then has them.
+func (s *operatorSession) restoreItems(ctx context.Context, branch *groupstate.State, items []groupstate.RestoreItem) error {
+	for _, part := range branch.SplitRestoreItems(items, groupstate.MaxRestorePartSize) {
+		keyCount := 0
+		for _, item := range part.Items {
+			keyCount += len(item.Records)
+		}
+		if err := s.RestoreKeys(branch.Scope.Group, topology.KeyRestore{KeyCount: keyCount, Data: codec.Marshal(part)}); err != nil {
+			return adviseRepetition(err)
+		}
+		if _, err := s.sendOrders(ctx); err != nil {
+			return fmt.Errorf("%w\nRepeat the command", err)
+		}
+	}
+	remainder, err := s.compareBranch(ctx, branch, items)
+	if count := len(remainder.missing) + len(remainder.revoked); err == nil && count > 0 {
+		return fmt.Errorf("group %d still lacks %d batches of keys, names or revocations; repeat the command", branch.Scope.Group, count)
+	}
+	return err
 }
 
 // adviseRepetition extends the error of an order that awaits its approvals.
@@ -174,26 +183,34 @@ func (c *nodeRestoreKeysCommand) readBranch(session *operatorSession) (*groupsta
 	return branch, nil
 }
 
-// compareBranch returns the items to which the group would add something, and the differences that would remain.
-func (s *operatorSession) compareBranch(ctx context.Context, branch *groupstate.State, items []groupstate.RestoreItem) (missing []groupstate.RestoreItem, differences []branchDifference, err error) {
-	differences = []branchDifference{}
+// branchComparison is groupstate.RestoreComparison for all parts.
+type branchComparison struct {
+	missing, revoked []groupstate.RestoreItem
+	differences      []branchDifference
+}
+
+func (s *operatorSession) compareBranch(ctx context.Context, branch *groupstate.State, items []groupstate.RestoreItem) (branchComparison, error) {
+	result := branchComparison{differences: []branchDifference{}}
 	for _, part := range branch.SplitRestoreItems(items, comparedPartSize) {
 		comparison, err := s.fetchComparison(ctx, branch.Scope.Group, part)
 		if err != nil {
-			return nil, nil, err
+			return result, err
 		}
 		for _, position := range comparison.MissingItems {
-			missing = append(missing, part.Items[position])
+			result.missing = append(result.missing, part.Items[position])
+		}
+		for _, position := range comparison.RevokedItems {
+			result.revoked = append(result.revoked, part.Items[position])
 		}
 		for _, found := range comparison.Differences {
 			difference := branchDifference{Message: advice.DescribeDifference(found.Reason), reason: found.Reason}
 			if records := part.Items[found.Item].Records; len(records) > 0 {
 				difference.KeyID = branch.GetRecordID(records[found.Record]).String()
 			}
-			differences = append(differences, difference)
+			result.differences = append(result.differences, difference)
 		}
 	}
-	return missing, differences, nil
+	return result, nil
 }
 
 // fetchComparison returns the answer that 4 members of the group give. One of them is honest, so its positions are within part.
@@ -214,19 +231,6 @@ func (s *operatorSession) fetchComparison(ctx context.Context, group uint16, par
 		return errors.Join(fmt.Errorf("no %d members of group %d gave the same comparison; repeat the command once they are current", seat.Threshold, group), errors.Join(failures...))
 	})
 	return comparison, err
-}
-
-// endErasureHold is an order of its own, because a log can skip a topology, and must then erase no key that the skipped one would have added.
-func (s *operatorSession) endErasureHold(ctx context.Context, group uint16) error {
-	groups, err := s.fetchRecoveryStatus(ctx)
-	if err != nil || !slices.ContainsFunc(groups[group].Members[:], func(status *recovery.Status) bool { return status != nil && status.IsErasureHeld }) {
-		return err
-	}
-	if err := s.ResumeErasure(int(group)); err != nil {
-		return err
-	}
-	_, err = s.sendOrders(ctx)
-	return err
 }
 
 func countMatches[Element any](elements []Element, matches func(Element) bool) (count int) {
