@@ -23,15 +23,20 @@ Reading that clock at each call would add a system call to every check of a peer
 ## Clocks that were far ahead block a credential's changes
 
 A client and most members run with clocks far ahead, for longer than the group keeps an outcome. After the correction, that credential's changes get `request_expired` until that date. That breaks P9. Signing continues.
-`TestCredentialChangesKeysAfterAllClocksAreCorrected` is expected to fail.
+`TestCredentialChangesKeysAfterAllClocksAreCorrected` shows it under log format 5, and passes under format 6.
 
 **Cause.** The group refuses each request that expires no later than one that it has forgotten.
 
 **Argument.** A forgotten request is valid again after the correction, and its replay could undo a later change (P8). With bounded memory, the group must refuse some range of expiry times.
-It could keep a few ranges instead of one bound. The credential would then work until the clocks reach the forgotten range, and fail there for as long as they had been wrong. That shortens the outage and moves it. It was not built.
+It could keep a few ranges instead of one bound. The credential would then work until the clocks reach the forgotten range, and fail there for as long as they had been wrong. That shortens the outage and moves it.
 
 Another model lowered the bound to the group's time after the correction. The test passed, but `TestReplayedDisableNeverUndoesALaterEnable` failed.
 The argument holds for the present statements, whose only freshness is their expiry. A statement that named a recent log index would end it, but released SDKs sign none.
+
+**Format 6** has those ranges. Each decided request covers its expiry and the 10 minutes before, for its earlier copies. Overlapping ranges join, and each has its own forgotten bound.
+Beyond 5 ranges, the gap closes that is smallest in proportion to its distance from the present request. Closing the oldest or the smallest gap would lose the jump to the pauses after it or before it.
+The first version measured to the gap's upper end, and so closed the very gap that the corrected clocks were in. `TestNoSequenceOfClockJumpsAppliesARequestTwice` checks the safety.
+The refusal at the wrong date remains, as the argument shows, and a credential that is blocked at the upgrade stays so.
 
 ## A peer with a reset clock readmits an expired member
 

@@ -101,6 +101,7 @@ func (c migratedCluster) requireWholeData() {
 	c.WaitUntil(recoveryTimeout, "all members to be current", func() bool { return isSettled(c.Nodes[:]...) })
 	for _, node := range c.Nodes {
 		c.requireRecords(node)
+		require.True(c.t, node.GetStatus().Roster.HasLatestRules, "seat %d is before the barrier of format 6", node.Seat)
 	}
 	for _, expected := range c.keys {
 		creation := auth.Request{Operation: auth.CreateKey, Scheme: expected.Scheme, Count: 1, RequestID: expected.RequestID, Label: expected.Label, Owner: expected.Owner, Namespace: expected.Namespace}
