@@ -15,4 +15,6 @@ The delays of pending deletions are now in their shard's chunk of records, which
 
 The tests are in `groupstate/outcomesegment_test.go`. They compare sizes under both formats, and the forgotten outcomes with those of format 5.
 
-A tick still visits each pending deletion. The core still has the keys that a recovery order or a conflict has suspended or cancelled, and one history per credential.
+A tick had the same fault: it decoded every pending deletion, and copied a shard's records once per completed one. It now skips an unchanged shard without a due deletion, and copies each once (`massdeletion_test.go`).
+
+A tick still completes all due deletions at once, and moves every deadline after an outage. The core still has the keys that a recovery order or a conflict has suspended or cancelled, and one history per credential.

@@ -67,10 +67,8 @@ func (s *State) HasDueDelay(clockMS int64) bool {
 				return true
 			}
 		}
-		for _, i := range shard.Slots.ListPendingDeletions() {
-			if shard.Slots.Get(i).DeleteAtMS <= clockMS && !s.isSuspended(uint32(number), i) {
-				return true
-			}
+		if len(s.listDueDeletions(uint32(number), clockMS)) > 0 {
+			return true
 		}
 	}
 	return false

@@ -2,6 +2,7 @@ package groupstate
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -111,4 +112,28 @@ func (s *State) postponeLateDeletions(latestMS int64) {
 			s.Shards[deletion.Shard].chunks.recordsChunk = nil
 		}
 	}
+}
+
+// deadlineCache holds the lowest DeleteAtMS among the pending deletions of slots.
+type deadlineCache struct {
+	slots      keyring.Slots
+	earliestMS int64
+}
+
+// listDueDeletions returns the indexes of a shard's pending deletions that end by clockMS, and are not suspended.
+// It decodes no record while the shard is unchanged, and no deadline has passed.
+func (s *State) listDueDeletions(number uint32, clockMS int64) (due []int) {
+	shard := s.Shards[number]
+	cache := &shard.deadlines
+	if shard.Slots.IsIdentical(cache.slots) && clockMS < cache.earliestMS {
+		return nil
+	}
+	*cache = deadlineCache{earliestMS: math.MaxInt64}
+	for _, i := range shard.Slots.ListPendingDeletions() {
+		deadlineMS := shard.Slots.Get(i).DeleteAtMS
+		if *cache = (deadlineCache{shard.Slots, min(cache.earliestMS, deadlineMS)}); deadlineMS <= clockMS && !s.isSuspended(number, i) {
+			due = append(due, i)
+		}
+	}
+	return due
 }

@@ -127,7 +127,7 @@ func listRefs(chunks []*chunkstore.Chunk) []chunkstore.Ref {
 func (shard *Shard) getHeader() Shard {
 	header := *shard
 	header.setRecords(keyRecords{})
-	header.PublicKeys, header.keyCache, header.chunks, header.unerasableSlots = nil, nil, shardChunks{}, keyring.Slots{}
+	header.PublicKeys, header.keyCache, header.chunks, header.unerasableSlots, header.deadlines = nil, nil, shardChunks{}, keyring.Slots{}, deadlineCache{}
 	return header
 }
 

@@ -130,6 +130,7 @@ type Shard struct {
 	chunks   shardChunks
 	// unerasableSlots is the last value of Slots in which a tick found nothing to erase.
 	unerasableSlots keyring.Slots
+	deadlines       deadlineCache
 }
 
 // Urgency says why a shard is refreshed ahead of the schedule.

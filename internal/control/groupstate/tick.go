@@ -145,15 +145,23 @@ func (s *State) advanceDelays(sortedClocks []int64) {
 	}
 }
 
+// completeDeletions copies the records of each shard at most once.
 func (s *State) completeDeletions(earliestMS int64) {
 	for number, shard := range s.Shards {
-		for _, i := range shard.Slots.ListPendingDeletions() {
-			if slot := shard.Slots.Get(i); slot.DeleteAtMS <= earliestMS && !s.isSuspended(uint32(number), i) {
-				slot.State = keyring.KeyDeleted
-				s.replaceSlot(uint32(number), i, slot)
-				s.recordDeletion(uint32(number), i)
-				s.forgetDeletion(getDeletionKey(uint32(number), i))
-			}
+		due := s.listDueDeletions(uint32(number), earliestMS)
+		if len(due) == 0 {
+			continue
+		}
+		deleted := make(map[int]keyring.Slot, len(due))
+		for _, i := range due {
+			slot := shard.Slots.Get(i)
+			slot.State = keyring.KeyDeleted
+			deleted[i] = slot
+		}
+		shard.Slots, s.effects.ChangedShards = shard.Slots.Replace(deleted), append(s.effects.ChangedShards, uint32(number))
+		for _, i := range due {
+			s.recordDeletion(uint32(number), i)
+			s.forgetDeletion(getDeletionKey(uint32(number), i))
 		}
 	}
 }
