@@ -182,7 +182,7 @@ func (m *Member) listRecoveryAlerts() (alerts []Alert) {
 	for _, key := range m.state.ListCancelledKeys(maxListedShardCount) {
 		ids = append(ids, key.ID.String())
 	}
-	raise(len(ids) > 0, AlertDelaysCancelled, "the loss of a log has ended the deletions and owner recoveries of %d keys, among them %v", len(a.Cancelled), ids)
+	raise(len(ids) > 0, AlertDelaysCancelled, "the loss of a log has ended the deletions and owner recoveries of up to %d keys, among them %v", len(a.Cancelled), ids)
 	return alerts
 }
 
