@@ -55,8 +55,8 @@ func TestEveryChangeOfAKeyIsInASignedSnapshotWithinSeconds(t *testing.T) {
 			require.Equal(t, keyring.KeyDisabled, stored.State)
 		}
 	}
-	// Each further shard has two chunks.
-	require.LessOrEqual(t, len(c.listChunkFiles(c.Nodes[0])), fileCount+2*(len(c.GetCertifiedState().Shards)-2))
+	// Each further shard has two chunks, and the first outcomes have one.
+	require.LessOrEqual(t, len(c.listChunkFiles(c.Nodes[0])), fileCount+1+2*(len(c.GetCertifiedState().Shards)-2))
 	index := c.GetCertifiedState().Index
 	c.AdvanceTime(10 * time.Second)
 	require.LessOrEqual(t, c.GetCertifiedState().Index, index+1, "an idle group logs more than its tick")

@@ -198,7 +198,8 @@ func TestReturningBranchHaltsNothingAndLosesNoKey(t *testing.T) {
 				node.RequireSignature(c.keyID)
 				require.Equal(t, member.StateCurrent, node.GetState())
 			}
-			c.requireKeyState(node, pending, keyring.KeyDisabled)
+			c.requireKeyState(node, pending, keyring.KeyPendingDeletion)
+			require.False(t, c.readStoredState(node).HasDueDelay(math.MaxInt64), "the deletion is not suspended")
 			require.EqualValues(t, math.MaxInt64, c.readStoredState(node).Shards[c.keyID.Shard].ErasureHeldUntilMS)
 			var former *simulator.Node
 			for _, conflicting := range c.Nodes[4:] {
@@ -211,6 +212,7 @@ func TestReturningBranchHaltsNothingAndLosesNoKey(t *testing.T) {
 			c.PushTopology(seat.Full)
 			startNodes(c.Nodes[4:]...)
 			c.waitForState(c.Nodes[6], member.StateCurrent)
+			c.requireKeyState(node, pending, keyring.KeyDisabled)
 			require.Equal(t, apierror.KeyNotFound, apierror.GetCode(node.RunCall(c.NewSignRequest(lost)).Err))
 			c.restoreKeys(former, node, lost)
 			node.RequireSignature(lost)
