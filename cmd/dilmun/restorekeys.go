@@ -104,7 +104,9 @@ func (c *nodeRestoreKeysCommand) Run(ctx context.Context, session *operatorSessi
 
 // restoreItems orders items of branch, and checks that the group then has them.
 func (s *operatorSession) restoreItems(ctx context.Context, branch *groupstate.State, items []groupstate.RestoreItem) error {
-	for _, part := range branch.SplitRestoreItems(items, groupstate.MaxRestorePartSize) {
+	// The document holds a part in base64.
+	maxPartSize := min(groupstate.MaxRestorePartSize, (topology.MaxDocumentSize-len(s.Topology.Document))/2)
+	for _, part := range branch.SplitRestoreItems(items, maxPartSize) {
 		keyCount := 0
 		for _, item := range part.Items {
 			keyCount += len(item.Records)

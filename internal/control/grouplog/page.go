@@ -46,8 +46,10 @@ func sumPageCosts(entries []Entry) (size int) {
 	return size
 }
 
-// getPageCost charges for an entry's certificate too.
-func getPageCost(dataSize int) int { return dataSize + 4*entryOverhead }
+// PageOverhead is what an entry counts toward the size of a page or a tail beside its data. It covers a certificate.
+const PageOverhead = 4 * entryOverhead
+
+func getPageCost(dataSize int) int { return dataSize + PageOverhead }
 
 // readEntries returns the entries after start through last, with their certificates.
 func (s *Store) readEntries(start, last uint64) *Page {

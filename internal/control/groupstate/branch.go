@@ -16,7 +16,7 @@ import (
 
 const (
 	// MaxRestorePartSize leaves room for the rest of a topology document, which holds the part in base64.
-	MaxRestorePartSize = topology.MaxDocumentSize / 2
+	MaxRestorePartSize = topology.MaxSize / 2
 	// maxItemNameCount keeps a key with any number of request IDs within MaxRestorePartSize.
 	maxItemNameCount = 1024
 )

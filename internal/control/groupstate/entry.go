@@ -146,7 +146,7 @@ func (s *State) prepareCommand(command *Command) (func(), error) {
 	switch {
 	case command.IsKeyRecovery():
 		// applyRoster makes the change.
-		_, err := s.parseTopology(command, s.Roster.Authority)
+		_, err := s.parseTopology(command, s.Roster.Authority, &s.Roster)
 		return func() {}, err
 	case len(command.Topology) > 0:
 		return s.prepareTopology(command)

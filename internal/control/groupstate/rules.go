@@ -1,5 +1,10 @@
 package groupstate
 
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
 // This file lists each difference between the rules of log formats 5 and 6. A stored entry must replay as the members
 // that first applied it did, so a changed rule reads one of these predicates, and keeps the earlier behaviour where that is false.
 // advanceRoster runs ahead of the state, and reads Roster.HasLatestRules instead.
@@ -36,3 +41,19 @@ func (s *State) storesImportOrigins() bool { return s.HasLatestRules() }
 
 // splitsSnapshotCore: the outcomes and the delays of deletions are in chunks of their own, instead of the core.
 func (s *State) splitsSnapshotCore() bool { return s.HasLatestRules() }
+
+// checkDocumentSize keeps the limit of format 5, which had no room for a certificate or an order beside a full topology.
+func checkDocumentSize(signed *topology.Signed, members *roster.Roster) error {
+	if members.HasLatestRules {
+		return nil
+	}
+	return topology.CheckSize(signed.Document, topology.MaxSize)
+}
+
+// checkCandidateSize makes sure that a candidate can be certified. The log accepts no second one for its version.
+func (s *State) checkCandidateSize(candidate, logged *topology.Signed) error {
+	if s.HasLatestRules() {
+		return candidate.CheckVersionSize(logged)
+	}
+	return checkDocumentSize(candidate, &s.Roster)
+}

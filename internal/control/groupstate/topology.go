@@ -31,11 +31,11 @@ func (s *State) GetLoggedTopology() *topology.Signed {
 	return s.loggedCache.parseDocument(s.TopologyDocument, s.operatorKey)
 }
 
-// parseTopology returns a certified document of this group that is signed by the given operators or their successors.
-func (s *State) parseTopology(command *Command, authority roster.Authority) (*topology.Signed, error) {
+// parseTopology returns a certified document of this group that is signed by the given operators or their successors. members has the rules in effect.
+func (s *State) parseTopology(command *Command, authority roster.Authority, members *roster.Roster) (*topology.Signed, error) {
 	signed, err := topology.Parse(command.Topology, s.operatorKey)
 	if err == nil {
-		err = cmp.Or(signed.CheckAuthority(authority), signed.CheckCertificate())
+		err = cmp.Or(checkDocumentSize(signed, members), signed.CheckAuthority(authority), signed.CheckCertificate())
 	}
 	if err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func (s *State) CheckTopology(next *topology.Signed) error {
 }
 
 func (s *State) prepareTopology(command *Command) (func(), error) {
-	next, err := s.parseTopology(command, s.Authority)
+	next, err := s.parseTopology(command, s.Authority, &s.Roster)
 	if err == nil {
 		err = s.CheckTopology(next)
 	}
@@ -163,7 +163,7 @@ func (s *State) setTopology(signed *topology.Signed) {
 
 // addReplacements is the compare-and-swap of each seat. It reads nothing but members, so it runs even if prepareTopology refuses the command.
 func (s *State) addReplacements(members *roster.Roster, command *Command) {
-	orders, err := s.parseTopology(command, members.Authority)
+	orders, err := s.parseTopology(command, members.Authority, members)
 	if err == nil {
 		orders, err = orders.Admit(nil, orders, members.Authority)
 	}
@@ -206,7 +206,8 @@ func (s *State) CheckCandidate(candidate *topology.Signed) error {
 	case len(candidate.Groups) < len(logged.Groups):
 		return fmt.Errorf("topology version %d has %d groups, expected at least %d", candidate.Version, len(candidate.Groups), len(logged.Groups))
 	}
-	err := cmp.Or(candidate.CheckCandidateOf(logged), s.checkHistory(candidate), candidate.CheckContinuity(logged.Topology), candidate.CheckHandoverBinding(logged.Authority))
+	err := cmp.Or(s.checkCandidateSize(candidate, logged), candidate.CheckCandidateOf(logged), s.checkHistory(candidate),
+		candidate.CheckContinuity(logged.Topology), candidate.CheckHandoverBinding(logged.Authority))
 	for group := range uint16(len(logged.Groups)) {
 		err = cmp.Or(err, candidate.CheckOrdersOf(logged, group))
 	}

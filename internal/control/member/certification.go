@@ -44,7 +44,7 @@ func (m *Member) receiveCandidate(from seat.Index, document []byte) error {
 // proposeCandidate reports whether it has proposed an entry.
 func (m *Member) proposeCandidate() bool {
 	candidate := m.leadership.candidate
-	if m.leadership.candidate = nil; candidate == nil || m.isGroupWithinReserve() || m.state.CheckCandidate(candidate) != nil {
+	if m.leadership.candidate = nil; candidate == nil || m.state.CheckCandidate(candidate) != nil {
 		return false
 	}
 	m.log.ProposeEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Candidate: candidate.Document}}))

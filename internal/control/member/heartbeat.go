@@ -52,6 +52,8 @@ type Heartbeat struct {
 	RosterID           recovery.RosterID
 	// IsWithinReserve is true while the sender refuses entries for lack of disk space.
 	IsWithinReserve bool
+	// ReserveBurstBytes is then the burst that the sender allows each leader.
+	ReserveBurstBytes int64
 	// NeedsSnapshot asks the leader for a snapshot point.
 	NeedsSnapshot bool
 	// Live is the sender's getSeatsToHeal.
@@ -74,6 +76,9 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 		common.BaseIndex, common.RosterID = m.store.GetBaseIndex(), getRosterID(m.state)
 		common.SettledIndex, common.Missing = m.settledIndex, m.shareStore.ListMissing()
 		common.MissingEndorsements, common.IsWithinReserve = m.endorsements.missing, m.isWithinReserve
+		if m.isWithinReserve {
+			common.ReserveBurstBytes = m.getReserveBurstBytes()
+		}
 		common.NeedsSnapshot = m.snapshots.schedule.NeedsPoint(m.getUptime())
 		common.Connectivity, common.Live = m.getConnectivity(m.config.Seat), m.getSeatsToHeal()
 		common.BarrierSignature = m.signBarrier()

@@ -44,9 +44,9 @@ type peer struct {
 	pageDecodeAt time.Duration
 	// entryDecodeAt is the uptime before which the peer's uncertified entries are ignored.
 	entryDecodeAt time.Duration
-	// smallEntryAt, largeEntryAt and storedOrders are the peer's use of the reserve of disk space.
-	smallEntryAt, largeEntryAt time.Duration
-	storedOrders               [2]*topology.Signed
+	// reserveUse and storedOrders are the seat's use of the reserve of disk space.
+	reserveUse   reserveUse
+	storedOrders [2]*topology.Signed
 	// receiptCheckAt is the uptime before which the peer's receipts are not verified.
 	receiptCheckAt time.Duration
 	// confirmed is the last acknowledgement that was found on this log. awaited is an earlier

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupclock"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/memberkey"
 	"github.com/dilmun-keyvault/dilmun/internal/control/proposal"
@@ -112,29 +113,52 @@ func (m *Member) proposeEntries() {
 	if m.proposeCandidate() {
 		return
 	}
-	var records []*groupstate.Record
-	var commands []groupstate.Command
-	if reports := m.collectTick(); reports != nil {
-		commands = append(commands, groupstate.Command{Tick: reports})
+	if m.isGroupWithinReserve() {
+		m.proposeWithinReserve()
+		return
 	}
-	if !m.isGroupWithinReserve() {
-		records = m.takeRecords()
-		commands = l.queue.TakeCommands(commands, &proposal.View{
-			State: m.state, Scheduler: l.scheduler, Now: m.getUptime(), Live: m.getLiveSeats(), IsExchangeRunning: len(l.drivers) > 0,
-			OldKeys: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings) / 4),
-		})
-	}
-	l.isVoiding = slices.ContainsFunc(commands, groupstate.Command.IsVoidingExchanges)
 	var last *groupstate.Record
-	for _, record := range records {
+	for _, record := range m.takeRecords() {
 		if last != nil {
 			m.log.ProposeEntry(groupstate.EncodeEntry(last, nil))
 		}
 		last, l.proposed = record, append(l.proposed, record.Plan.Subject)
 	}
-	if m.isSnapshotPointDue(commands) {
-		m.log.ProposeEntry(groupstate.EncodeSnapshotPoint(last, commands))
-	} else if last != nil || len(commands) > 0 {
-		m.log.ProposeEntry(groupstate.EncodeEntry(last, commands))
+	m.proposeCommands(last, grouplog.MaxEntrySize)
+}
+
+// proposeWithinReserve proposes only what the followers' budgets admit. A due tick is part of any entry, so no command delays it.
+func (m *Member) proposeWithinReserve() {
+	budget, queue := m.getLeaderBudget(), &m.leadership.queue
+	queue.RetainCommands(m.canEndReserve)
+	if maxSize := budget.getMaxProposalSize(queue.GetFirstSize()); maxSize > 0 {
+		if size := m.proposeCommands(nil, maxSize); size > 0 && budget.chargeEntry(size) {
+			m.peers.rows[m.config.Seat].reserveUse = budget.reserveUse
+		}
 	}
+}
+
+// proposeCommands proposes an entry of at most maxSize bytes with a due tick, queued commands and record, which may be nil. It returns its size, or 0 for none.
+func (m *Member) proposeCommands(record *groupstate.Record, maxSize int) int {
+	l := m.leadership
+	var commands []groupstate.Command
+	if reports := m.collectTick(); reports != nil {
+		commands = append(commands, groupstate.Command{Tick: reports})
+	}
+	commands = l.queue.TakeCommands(commands, &proposal.View{
+		State: m.state, Scheduler: l.scheduler, Now: m.getUptime(), Live: m.getLiveSeats(), IsExchangeRunning: len(l.drivers) > 0,
+		OldKeys: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings) / 4), Record: record, MaxEntrySize: maxSize,
+	})
+	l.isVoiding = slices.ContainsFunc(commands, groupstate.Command.IsVoidingExchanges)
+	var data []byte
+	switch {
+	case m.isSnapshotPointDue(commands):
+		data = groupstate.EncodeSnapshotPoint(record, commands)
+	case record != nil || len(commands) > 0:
+		data = groupstate.EncodeEntry(record, commands)
+	default:
+		return 0
+	}
+	m.log.ProposeEntry(data)
+	return len(data)
 }

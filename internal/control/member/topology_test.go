@@ -18,7 +18,7 @@ type manualUptimeClock struct {
 func (c *manualUptimeClock) GetUptime() time.Duration { return c.uptime }
 
 func TestEachPeerHasABudgetForTopologyDocuments(t *testing.T) {
-	clock, invalid := &manualUptimeClock{uptime: time.Hour}, bytes.Repeat([]byte{'x'}, topology.MaxDocumentSize)
+	clock, invalid := &manualUptimeClock{uptime: time.Hour}, bytes.Repeat([]byte{'x'}, topology.MaxSize)
 	m := &Member{config: Config{Clock: clock}, topology: &topologyStore{Signed: &topology.Signed{}}, peers: &peerTable{}}
 	parsedCount := 0
 	for range 300 {

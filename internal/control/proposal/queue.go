@@ -21,9 +21,6 @@ import (
 
 const (
 	maxQueuedPerMember = requests.MaxPendingCount
-	// maxCommandSize bounds a queued command, so that a full entry fits grouplog.MaxEntrySize.
-	// It holds the largest valid request: an owner set with the assertions of all its passkeys.
-	maxCommandSize = 7<<10 + 512
 	// queueTimeout drops a command that its sender no longer repeats.
 	queueTimeout = 8 * deadline.ResendInterval
 	// repairedInterval separates a seat's Repaired commands for one epoch of a shard. Each voids a running exchange.
@@ -50,7 +47,10 @@ type repairedShare struct {
 type queuedCommand struct {
 	command *groupstate.Command
 	digest  [32]byte
-	from    seat.Index
+	load    entryLoad
+	// isRetained is the result of RetainCommands.
+	isRetained bool
+	from       seat.Index
 	// receivedAt is the time of the command's last repetition.
 	receivedAt time.Duration
 	// check belongs to a request, and holds for the state before the entry nextIndex.
@@ -68,11 +68,9 @@ type View struct {
 	// OldKeys holds the seats whose member key may be replaced without a refresh request.
 	OldKeys           seat.Set
 	IsExchangeRunning bool
-}
-
-// FitsQueue reports whether a command is within the size limit.
-func FitsQueue(command *groupstate.Command) bool {
-	return len(codec.Marshal(command)) <= maxCommandSize
+	// Record is that of the next entry, or nil. MaxEntrySize bounds that entry in bytes.
+	Record       *groupstate.Record
+	MaxEntrySize int
 }
 
 // AddCommand reports whether the command is new and within the limits. A repetition keeps it in the queue.
@@ -82,7 +80,8 @@ func (q *Queue) AddCommand(from seat.Index, command *groupstate.Command, now tim
 		command = &groupstate.Command{Request: command.Request}
 	}
 	data := codec.Marshal(command)
-	if len(data) > maxCommandSize {
+	load := measureLoad(data)
+	if !load.fitsQueue() {
 		return false
 	}
 	digest := sha256.Sum256(data)
@@ -96,7 +95,7 @@ func (q *Queue) AddCommand(from seat.Index, command *groupstate.Command, now tim
 	if q.byDigest == nil {
 		q.byDigest = map[[32]byte]*queuedCommand{}
 	}
-	item := &queuedCommand{command: command, digest: digest, from: from, receivedAt: now}
+	item := &queuedCommand{command: command, digest: digest, load: load, from: from, receivedAt: now}
 	q.items, q.byDigest[digest] = append(q.items, item), item
 	q.counts[from]++
 	return true
@@ -112,14 +111,36 @@ func (q *Queue) TakeShareClaims(state *groupstate.State) (commands []groupstate.
 		if state.CheckCommand(&command) == nil {
 			commands = append(commands, command)
 		}
-		delete(q.byDigest, item.digest)
-		q.counts[item.from]--
-		return true
+		return q.releaseItem(item)
 	})
 	return commands
 }
 
-// TakeCommands moves the valid commands from the queue to the end of commands.
+// GetFirstSize returns the bytes of the oldest command, or 0 if there is none.
+func (q *Queue) GetFirstSize() int {
+	if len(q.items) == 0 {
+		return 0
+	}
+	return q.items[0].load.size
+}
+
+// RetainCommands removes the commands that isKept refuses. Their senders repeat them.
+func (q *Queue) RetainCommands(isKept func(*groupstate.Command) bool) {
+	q.items = slices.DeleteFunc(q.items, func(item *queuedCommand) bool {
+		// An applicable cancellation costs a verification, and TakeCommands checks it again.
+		item.isRetained = item.isRetained || isKept(item.command)
+		return !item.isRetained && q.releaseItem(item)
+	})
+}
+
+// releaseItem precedes the removal of an item, and returns true.
+func (q *Queue) releaseItem(item *queuedCommand) bool {
+	delete(q.byDigest, item.digest)
+	q.counts[item.from]--
+	return true
+}
+
+// TakeCommands moves the valid commands from the queue to the end of commands, until the entry is full.
 func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groupstate.Command {
 	view.Scheduler.ExhaustedCurve, view.Scheduler.ImportCurve, q.AwaitsExchanges = 0, 0, false
 	maps.DeleteFunc(q.repairedUntil, func(_ repairedShare, until time.Duration) bool { return until <= view.Now })
@@ -133,11 +154,14 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 	// A request that cannot wait still asks for a shard, because only a successful generation ends a series of failures.
 	canGenerate := view.Scheduler.CanGenerate(view.State, view.Live)
 	checkRequests(view.State, q.items[:min(len(q.items), groupstate.MaxCommandCount)])
+	load, isFull := measureEntry(view.Record, commands), false
 	q.items = slices.DeleteFunc(q.items, func(item *queuedCommand) bool {
 		command := item.command
 		isFresh := view.Now-item.receivedAt < queueTimeout
 		isBlocked := command.IsVoidingExchanges() && view.IsExchangeRunning
-		if isFresh && (len(commands) == groupstate.MaxCommandCount || isBlocked) {
+		// No smaller command overtakes one that does not fit, which could then wait for good.
+		isFull = isFull || isFresh && (len(commands) == groupstate.MaxCommandCount || !load.addLoad(item.load).fitsEntry(view.MaxEntrySize))
+		if isFresh && (isFull || isBlocked) {
 			q.AwaitsExchanges = q.AwaitsExchanges || isBlocked
 			return false
 		}
@@ -167,11 +191,9 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 			isReserved[keyCurve] = true
 		}
 		if isFresh && view.admitCommand(item) && q.admitRepaired(command.Repaired, commands, view) {
-			commands = append(commands, *command)
+			commands, load = append(commands, *command), load.addLoad(item.load)
 		}
-		delete(q.byDigest, item.digest)
-		q.counts[item.from]--
-		return true
+		return q.releaseItem(item)
 	})
 	return commands
 }

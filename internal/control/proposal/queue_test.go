@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -28,7 +29,7 @@ func TestQueueTakesKeepsOrDropsARotation(t *testing.T) {
 			g := exchangetest.NewGroup(t, roster.Scope{ClusterID: "cluster"})
 			rotation := &groupstate.Rotation{Seat: 1, NewKey: roster.GetPublicKey(exchangetest.DeriveKey("next"))}
 			rotation.Signature = g.Members[1].SignAsMember(rotation.ComputeDigest(g.State.Scope, g.State.KeyAnchors[1]))
-			view := &View{State: g.State, Scheduler: refresh.NewScheduler(0, 0), Live: seat.Full, OldKeys: seat.Full}
+			view := &View{State: g.State, Scheduler: refresh.NewScheduler(0, 0), Live: seat.Full, OldKeys: seat.Full, MaxEntrySize: grouplog.MaxEntrySize}
 			test.change(view, rotation)
 			var q Queue
 			require.True(t, q.AddCommand(1, &groupstate.Command{Rotation: rotation}, 0))

@@ -42,12 +42,14 @@ func (c *Credential) DescribeScope() string {
 }
 
 func (c *Credential) validateNamespaces() error {
-	for index, name := range c.Namespaces {
+	isListed := make(map[string]bool, len(c.Namespaces))
+	for _, name := range c.Namespaces {
 		if err := ValidateNamespace(name); err != nil {
 			return fmt.Errorf("credential %q, %q: %w", c.ID, name, err)
-		} else if slices.Contains(c.Namespaces[:index], name) {
+		} else if isListed[name] {
 			return fmt.Errorf("credential %q has the namespace %q twice", c.ID, name)
 		}
+		isListed[name] = true
 	}
 	return nil
 }

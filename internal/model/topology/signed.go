@@ -20,9 +20,6 @@ const (
 	quorumFormat         = 2
 )
 
-// MaxDocumentSize bounds a signed document in bytes.
-const MaxDocumentSize = 3 << 20
-
 // maxEnvelopeCommaCount bounds the list elements outside the signed body. Handovers, approvals and
 // revocations have more than 40 bytes per comma, so only a padded document reaches it within MaxDocumentSize.
 const maxEnvelopeCommaCount = MaxDocumentSize / 40
@@ -147,7 +144,7 @@ func CheckValueCount(data []byte) error {
 // Parse verifies an untrusted document against the cluster's root key: the public
 // key of its first, single operator, or OperatorSet.ComputeRootKey. The result may lack its certificate; see CheckSuccessorOf.
 func Parse(data []byte, rootKey roster.Key) (*Signed, error) {
-	s, err := ParseWithoutOrders(data, rootKey)
+	s, err := parseWithin(data, rootKey, MaxDocumentSize)
 	if err == nil {
 		s.loadCertificate()
 		s.loadOrders()
@@ -157,8 +154,12 @@ func Parse(data []byte, rootKey roster.Key) (*Signed, error) {
 
 // ParseWithoutOrders is Parse as in the releases up to 9fe3d9d.
 func ParseWithoutOrders(data []byte, rootKey roster.Key) (*Signed, error) {
-	if len(data) > MaxDocumentSize {
-		return nil, fmt.Errorf("the topology has %d bytes, expected at most %d", len(data), MaxDocumentSize)
+	return parseWithin(data, rootKey, MaxSize)
+}
+
+func parseWithin(data []byte, rootKey roster.Key, maxSize int) (*Signed, error) {
+	if err := CheckSize(data, maxSize); err != nil {
+		return nil, err
 	}
 	s := &Signed{Document: data, rootKey: rootKey}
 	if err := json.Unmarshal(data, &s.envelope); err != nil {

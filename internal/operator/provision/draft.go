@@ -301,6 +301,11 @@ func (o *Operator) signTopology(base *topology.Signed, next *topology.Topology) 
 
 // submitVersion has an approved body certified if it needs that, and then saves it.
 func (o *Operator) submitVersion(signed *topology.Signed) (err error) {
+	if o.Topology != nil {
+		if err := signed.CheckVersionSize(o.Topology); err != nil {
+			return err
+		}
+	}
 	if signed.Parent != (topology.ID{}) {
 		if err := o.checkConflict(); err != nil {
 			return err

@@ -8,7 +8,7 @@ import (
 
 const (
 	// MaxImportPartSize leaves room for the rest of a topology document, which holds the part in base64.
-	MaxImportPartSize = topology.MaxDocumentSize / 2
+	MaxImportPartSize = topology.MaxSize / 2
 	// maxItemNameCount keeps a key with any number of request IDs within MaxImportPartSize.
 	maxItemNameCount = 1024
 )
