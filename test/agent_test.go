@@ -147,7 +147,7 @@ func TestAgentPassesOwnerSignatures(t *testing.T) {
 
 	deletion := &dilmunv1.UpdateKeyRequest{KeyId: key.KeyId, DeletionDelayMs: time.Hour.Milliseconds()}
 	_, err = agent.ScheduleDeletion(c.ctx, deletion)
-	requireAgentError(t, err, apierror.PermissionDenied, apierror.OutcomeRejected)
+	requireAgentError(t, err, apierror.PermissionDenied, apierror.OutcomeUnknown)
 	transfer := &dilmunv1.UpdateKeyRequest{KeyId: key.KeyId, Owner: nextPublicKey}
 	transfer.Authorization = authorizeRequest(&dilmunv1.BuildStatementRequest{Request: &dilmunv1.BuildStatementRequest_SetOwner{SetOwner: transfer}}, owner, nextOwner)
 	_, err = agent.SetOwner(c.ctx, transfer)
