@@ -54,14 +54,35 @@ func hasNewAdoption(logged, next *topology.Group) bool {
 	}) != 0
 }
 
+// uniteRecoveries returns the last recovery order of next, with the lost logs and the shared index of those between the logged one and it.
+// hasEveryOrder is false unless next has exactly one order for each of those serials. The last order abandons every
+// seat that it does not name, so the log still awaits each holder of a branch that a skipped order has begun or given up.
+func (s *State) uniteRecoveries(next *topology.Signed) (united topology.Recovery, hasEveryOrder bool) {
+	united, serial := next.Groups[s.Scope.Group].Recovery, s.getLoggedGroup().Recovery.Serial
+	loggedSerial := serial
+	// The orders of one kind are sorted by their serials.
+	for _, order := range next.Orders {
+		if !s.unitesSkippedRecoveries() || order.Kind != topology.OrderRecovery || order.Group != s.Scope.Group || order.Serial <= loggedSerial || order.Serial >= united.Serial {
+			continue
+		}
+		if serial++; order.Serial != serial || order.Recovery.HasConflict {
+			return united, false
+		}
+		united.LostLogs, united.SharedIndex = united.LostLogs|order.Recovery.LostLogs, min(united.SharedIndex, order.Recovery.SharedIndex)
+	}
+	return united, united.Serial == serial+1
+}
+
 // applyRecovery precedes the other effects of a topology.
-func (s *State) applyRecovery(next *topology.Topology) {
+func (s *State) applyRecovery(signed *topology.Signed) {
+	next := signed.Topology
 	if !s.HasUnloggedRecovery(next) {
 		return
 	}
 	logged, group := s.getLoggedGroup(), &next.Groups[s.Scope.Group]
 	// Members may have acted on an order that this log never gets.
-	order, hasUnknownOrder := group.Recovery, group.Recovery.Serial != logged.Recovery.Serial+1 || group.Recovery.HasConflict || hasNewAdoption(logged, group)
+	order, hasEveryOrder := s.uniteRecoveries(signed)
+	hasUnknownOrder := !hasEveryOrder || order.HasConflict || hasNewAdoption(logged, group)
 	if hasUnknownOrder {
 		order.SharedIndex = 0
 	}

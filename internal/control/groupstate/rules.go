@@ -57,3 +57,6 @@ func (s *State) checkCandidateSize(candidate, logged *topology.Signed) error {
 	}
 	return checkDocumentSize(candidate, &s.Roster)
 }
+
+// unitesSkippedRecoveries: a recovery order that the log gets together with its successor counts as known, instead of as the loss of a log.
+func (s *State) unitesSkippedRecoveries() bool { return s.HasLatestRules() }

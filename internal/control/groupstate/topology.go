@@ -131,7 +131,7 @@ func (s *State) prepareTopology(command *Command) (func(), error) {
 	return func() {
 		s.resumeErasure(next.Topology)
 		s.recordCheckpoint(next.Topology)
-		s.applyRecovery(next.Topology)
+		s.applyRecovery(next)
 		s.markLostShards(next.Groups[s.Scope.Group].LostShards)
 		if order, logged := next.Groups[s.Scope.Group].KeyRestore, s.getLoggedGroup().KeyRestore; order != nil && (logged == nil || !slices.Equal(order.Data, logged.Data) ||
 			next.Groups[s.Scope.Group].RestoreSerial != s.getLoggedGroup().RestoreSerial) {
