@@ -5,7 +5,7 @@ import { createServer } from "node:http";
 import type { Socket } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { Channel } from "../src/channel.js";
 import { FRAMES_PROTOCOL } from "../src/frames.js";
 import { KeyService } from "../src/generated/dilmun/v1/keys_pb.js";
@@ -15,7 +15,7 @@ function encodeResponse(id: number, status: number, body: number[] = []): Buffer
   return Buffer.from([0, 0, 0, body.length, 0, 0, 0, id, status >> 8, status & 255, ...body]);
 }
 
-test("a write after the agent's exit loses neither its last answer nor its shutdown frame", async (context) => {
+async function startMockAgent(context: TestContext) {
   const directory = await mkdtemp(join(tmpdir(), "dilmun-sdk-"));
   const server = createServer().listen(join(directory, "agent.sock"));
   const channel = new Channel(new SocketAgent(join(directory, "agent.sock")), 60_000);
@@ -24,6 +24,11 @@ test("a write after the agent's exit loses neither its last answer nor its shutd
     server.close();
     await rm(directory, { recursive: true });
   });
+  return { server, channel };
+}
+
+test("a write after the agent's exit loses neither its last answer nor its shutdown frame", async (context) => {
+  const { server, channel } = await startMockAgent(context);
   const upgrades = on(server, "upgrade");
   async function receiveRequest(): Promise<Socket> {
     const socket: Socket = (await upgrades.next()).value[1];
@@ -45,14 +50,7 @@ test("a write after the agent's exit loses neither its last answer nor its shutd
 });
 
 test("a shutdown frame that arrives with the upgrade sends the call to the successor", async (context) => {
-  const directory = await mkdtemp(join(tmpdir(), "dilmun-sdk-"));
-  const server = createServer().listen(join(directory, "agent.sock"));
-  const channel = new Channel(new SocketAgent(join(directory, "agent.sock")), 60_000);
-  context.after(async () => {
-    channel.close();
-    server.close();
-    await rm(directory, { recursive: true });
-  });
+  const { server, channel } = await startMockAgent(context);
   const answer = Buffer.from(
     `HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: ${FRAMES_PROTOCOL}\r\n\r\n`,
   );
