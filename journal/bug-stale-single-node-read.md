@@ -11,4 +11,6 @@ Skipping it for `Dilmun-Direct` would have needed no header, but users send that
 **Cost.** A caller that asks one node waits for one more round trip within the group, and gets no record without a quorum or from an unproven member. These waits share the limit of the lookups:
 from 2,048 pending requests on, the answer is `overloaded`, also for a change that has taken effect. A change that is not yet acknowledged may still appear on one node before another.
 
-**Test.** `TestSingleNodeReturnsNoOlderRecord` fails without the fix.
+On loopback, the median of one node's `GetKey` was 1.0, 1.1 and 1.7 ms before, and 3.3, 1.9 and 2.7 ms after, in alternating runs of 1,000 calls on 4 cores of a busy host. The SDK's was 4.5, 3.7 and 7.0 ms before, and 4.8, 3.5 and 6.3 ms after.
+
+**Test.** `TestSingleNodeReturnsNoOlderRecord` fails without the fix. In 120 s of the tester's load under network and process faults, 3 of 1,098 checked reads were older before, and 0 of 1,205 after.

@@ -27,7 +27,9 @@ The last row refuses a profile with only seeds and one namespace, which worked. 
 looks exactly like one that never had a namespace, and would silently move to `default`. One of the two states has to be refused, and this one concerns only users of namespaces, at their upgrade.
 The third row refuses some profiles that never had a namespace, such as after a change of roles. Nothing that the client has tells them apart.
 
+The second row first assumed that the next order has the next version. With several operators it skips those that revocations could take, which the test on real processes showed.
+
 An inferred namespace other than `default` is compared with the nodes' topology before its first use, because a long-running client of the earlier release may have used the newer default. That is one poll per process.
 `default` needs no poll: the nodes refuse it for a credential whose only namespace is another.
 
-Replacing `topology_file` of a profile without the field is a change of the profile, and no client can notice it.
+Replacing `topology_file` of a profile without the field is a change of the profile, and no client can notice it. Each order does that to the operator's own profile, so give that one the field if it names a credential with one namespace.
