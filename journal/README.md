@@ -103,6 +103,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [The TypeScript SDK and the chain tests](typescript-sdk.md)
 - [Overload in the TypeScript SDK](typescript-overload.md)
 - [SDK arguments, HTTP/2 sessions and one retry table](typescript-input-and-sessions.md)
+- [The default namespace](default-namespace.md)
 
 ## Operations
 
