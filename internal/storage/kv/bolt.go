@@ -46,7 +46,7 @@ type boltStore struct {
 	path     string
 	// file is the descriptor that database owns and locks.
 	file *os.File
-	// isAbandoned is set by a panic in Begin, after which bbolt still holds its mutexes, so that every call would block.
+	// isAbandoned is set by a panic in Begin or Rollback, after which bbolt still holds its mutexes, so that every call would block.
 	isAbandoned atomic.Bool
 	// unlockedSize is the size of the map in the last call of unlockMap.
 	unlockedSize atomic.Int64
@@ -197,7 +197,7 @@ func (s *boltStore) runTransaction(isWritable bool, use func(*bbolt.Bucket) erro
 		return err
 	}
 	// After a panic, DB.Update would instead traverse the damaged tree in a new goroutine, where no panic can be recovered.
-	defer func() { _ = transaction.Rollback() }()
+	defer s.abandonOnPanic(func() { _ = transaction.Rollback() })
 	// bbolt takes a damaged meta page for a torn one, and would continue without its commit.
 	id := int64(transaction.ID())
 	if id < minID || isWritable && id == minID {
@@ -224,19 +224,24 @@ func (s *boltStore) recordRead(bucket *bbolt.Bucket, valueSize int) {
 	}
 }
 
-func (s *boltStore) beginTransaction(isWritable bool) (*bbolt.Tx, error) {
+func (s *boltStore) beginTransaction(isWritable bool) (transaction *bbolt.Tx, err error) {
 	if s.isAbandoned.Load() {
-		return nil, newCorruptError("the meta pages were damaged while the file was open")
+		return nil, newCorruptError("the file was damaged while it was open")
 	}
+	s.abandonOnPanic(func() { transaction, err = s.database.Begin(isWritable) })
+	return transaction, err
+}
+
+// abandonOnPanic sets isAbandoned unless call returns. It does not recover.
+func (s *boltStore) abandonOnPanic(call func()) {
 	hasReturned := false
 	defer func() {
 		if !hasReturned {
 			s.isAbandoned.Store(true)
 		}
 	}()
-	transaction, err := s.database.Begin(isWritable)
+	call()
 	hasReturned = true
-	return transaction, err
 }
 
 func (s *boltStore) Get(key []byte) (value []byte, err error) {
