@@ -9,3 +9,4 @@ A model tester found it on real processes. Another model fixed it.
 **Fix.** The step names `shards/log-copy.db`.
 
 **Tests.** `TestRunbookDiscardsTheLogOfABranch` takes the files from the page, and failed before. It runs the step without a fork. The test of the recovery from snapshots takes its commands from the page too.
+`TestEachCommandAndFlagOfTheRunbookExists` checks the names in the other procedures, whose tests have their own copies of the commands.

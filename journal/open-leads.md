@@ -37,7 +37,6 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - One of 40 creations got `no_capacity` beside a healthy group, while two full groups had partial links.
 - One of 20 reads got `overloaded` at a round trip of 200 ms, with 3 members paused.
 - By reading, an approved input of a Go batch still expires if the next approval alone outlasts its lifetime.
-- The status advised `--withdraw` although one shard had been refreshed since the replacement, so that the reversal could not recover it.
 - After a reversal across an upgrade, the returned machine was still `catching_up` after 8 s beside one peer, once.
 - Go's `SignBatch` keeps asking a slow owner to approve inputs whose group has already refused.
 
@@ -53,7 +52,6 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 
 A model's review found these by reading:
 
-- A restarted member without its 3 answers can show `current` while it does not sign. It then waits for "a quorum".
 - A burst beside a steady load of 80% is still shed. One corrupt near member can end every hold of an epoch switch.
 - One credential can take all spare tickets, and idle clients' nonces can keep `issuedCount` above its limit.
 - An aborted response that is still being encoded after 2 s closes a shared connection.

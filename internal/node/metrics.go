@@ -74,17 +74,17 @@ func (w metricWriter) writeSeats(status *member.Status, group uint16, maxAbsence
 	currentCount := 0
 	for i := range seat.Full.All() {
 		s, w := status.Seats[i], w.addLabel("member", strconv.Itoa(topology.GetNodeNumber(group, i)))
-		if s.State == member.StateCurrent {
+		if s.State == member.StateCurrent && !status.Unconfirmed.Has(i) {
 			currentCount++
 		}
 		for _, state := range allStates {
 			w.addLabel("state", string(state)).writeGauge("member_state", "1 for the state of a member, as this node sees it.", convertBool(s.State == state))
 		}
 		w.writeGauge("member_pending_updates", "Shard epochs that a member has yet to apply or repair.", float64(s.PendingUpdates))
-		w.writeGauge("member_absence_seconds", "Age of the oldest certified entry that a member has not applied.", s.Absence.Seconds())
+		w.writeGauge("member_absence_seconds", "Absence that counts towards the expiry of a member. A readmission resets it.", s.Absence.Seconds())
 		w.writeGauge("member_time_to_expiry_seconds", "Absence that remains before a member is refused.", max(maxAbsence-s.Absence, 0).Seconds())
 	}
-	w.writeGauge("quorum_margin", "Current members, minus the 4 that signing needs.", float64(currentCount-seat.Threshold))
+	w.writeGauge("quorum_margin", "Current members that may sign, minus the 4 that signing needs.", float64(currentCount-seat.Threshold))
 }
 
 func (w metricWriter) writeStatus(status *member.Status, self seat.Index) {

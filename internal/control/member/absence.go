@@ -84,6 +84,9 @@ func (m *Member) advanceAbsences() {
 	for i := range seat.Full.All() {
 		tracker.AddLoggedOrder(i, m.state.Seats[i].ReadmitSerial)
 		tracker.AddOrder(i, m.topology.getOrders(i).ReadmitSerial)
+		if m.peers.isReachable(i) && m.peers.rows[i].State == StateCurrent {
+			m.authority.returnedSerials[i] = m.topology.getOrders(i).ReadmitSerial
+		}
 		if m.state.TickIndex == 0 || m.state.Seats[i].IsVacant {
 			tracker.AddPresence(i)
 		}

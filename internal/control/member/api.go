@@ -163,8 +163,18 @@ type SeatStatus struct {
 	State State
 	// PendingUpdates counts the shard epochs that the seat has yet to apply or repair.
 	PendingUpdates int
-	// Absence is the age of the oldest certified entry that the seat has not applied.
+	// Absence counts towards the seat's expiry. It is the age of the oldest certified entry that the seat has not applied, unless IsReadmitted.
 	Absence time.Duration
+	// IsReadmitted says that an order may have reset Absence since the seat was last current.
+	IsReadmitted bool
+}
+
+// GetLag returns the age of the oldest certified entry that the seat has not applied, or 0 if that is unknown.
+func (s SeatStatus) GetLag() time.Duration {
+	if s.IsReadmitted {
+		return 0
+	}
+	return s.Absence
 }
 
 // Counters count events since Open.
@@ -176,6 +186,8 @@ type Counters struct {
 type Status struct {
 	// StalledPeers are unreachable only because they wait for their disk or CPU. A request waits for them.
 	StalledPeers seat.Set
+	// Unconfirmed holds the seats that are StateCurrent, but do not sign until 3 peers have answered their restart check.
+	Unconfirmed seat.Set
 
 	// Seats[Config.Seat] describes this member.
 	Seats [seat.Count]SeatStatus

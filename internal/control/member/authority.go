@@ -25,6 +25,8 @@ type authority struct {
 	absences *absence.Tracker
 	// admittedSerials holds the replacements that absences has counted.
 	admittedSerials [seat.Count]uint64
+	// returnedSerials holds the last readmission after which this process has heard that each peer is current. Only the status reads it.
+	returnedSerials [seat.Count]uint64
 
 	rosterCache rosterCache
 }

@@ -80,6 +80,17 @@ func (m *Member) findNeededFormerMachines() (seats seat.Set) {
 	return seats | m.findFormerHolders(m.listUnrepairableShards())
 }
 
+// listRefreshedShards returns the unrepairable shards that were refreshed after the replacement of each of seats.
+func (m *Member) listRefreshedShards(seats seat.Set) []uint32 {
+	return slices.DeleteFunc(m.listUnrepairableShards(), func(number uint32) bool {
+		shard := m.state.Shards[number]
+		return seats.Filter(func(i seat.Index) bool {
+			isApplied := m.topology.getOrders(i).Replacement.Serial <= m.state.Roster.Serials[i]
+			return !isApplied || shard.ReplacedEpochs[i] == shard.Epoch
+		}) != 0
+	})
+}
+
 // findFormerHolders returns the seats that lack one of the shards, and whose former machine may hold it.
 func (m *Member) findFormerHolders(shards []uint32) (seats seat.Set) {
 	intact := m.authority.getIntactPeers().With(m.config.Seat)

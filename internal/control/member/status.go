@@ -57,10 +57,26 @@ func (m *Member) buildStatus() Status {
 	status.KeyCount, status.IsFull, status.NameLimitRatio = m.state.GetShardOverview().KeyCount, m.state.IsFull(), m.state.GetNameLimitRatio()
 	status.SpareEd25519Keys, status.SpareSecp256k1Keys = m.state.CountFreeSlots(curve.Ed25519), m.state.CountFreeSlots(curve.Secp256k1)
 	status.Recovery.LostShardCount = m.state.GetShardOverview().LostCount
-	remedy.FormerMachines |= m.findFormerHolders(m.listLostShards())
+	if remedy.FormerMachines |= m.findFormerHolders(m.listLostShards()); remedy.FormerMachines != 0 {
+		remedy.RefreshedShards = m.listRefreshedShards(remedy.FormerMachines)
+	}
+	for i := range seat.Full.All() {
+		status.Seats[i].IsReadmitted = i != m.config.Seat && m.authority.returnedSerials[i] != m.topology.getOrders(i).ReadmitSerial
+	}
+	status.Unconfirmed = seat.Full.Filter(func(i seat.Index) bool { return status.Seats[i].State == StateCurrent && !m.isSigning(i) })
+	remedy.IsUnconfirmed = status.Unconfirmed.Has(m.config.Seat)
 	status.StalledPeers = m.getStalledPeers()
 	status.Counters.AppliedEpochs += m.shareStore.AppliedEpochs
 	return status
+}
+
+// isSigning reports whether the restart check of a seat, or an order, lets it sign.
+func (m *Member) isSigning(index seat.Index) bool {
+	if index == m.config.Seat {
+		return m.maySign()
+	}
+	p := &m.peers.rows[index]
+	return p.IsVoting || m.topology.getOrders(index).IntactBootID == topology.BootID(p.BootID)
 }
 
 func (m *Member) getOwnStatus() SeatStatus {

@@ -58,6 +58,10 @@ type Remedy struct {
 	Checked seat.Set `cbor:"5,keyasint,omitempty"`
 	// FormerMachines holds the seats whose replaced machine the group needs.
 	FormerMachines seat.Set `cbor:"6,keyasint,omitempty"`
+	// RefreshedShards lists missing shards of which those machines have only obsolete shares.
+	RefreshedShards []uint32 `cbor:"8,keyasint,omitempty"`
+	// IsUnconfirmed is true for a current member that does not sign until 3 peers have answered its restart check.
+	IsUnconfirmed bool `cbor:"9,keyasint,omitempty"`
 	// MayLackCheckpoint is true if the recovered log may lack the present checkpoint.
 	MayLackCheckpoint bool `cbor:"7,keyasint,omitempty"`
 }

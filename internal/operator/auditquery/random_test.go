@@ -139,7 +139,8 @@ func (f *modelFleet) makeChange() {
 	approvers := slices.Delete(slices.Clone(operatorNames), omitted, omitted+1)
 	keys, group := deriveOperatorKeys(approvers...), f.random.IntN(2)
 	node := topology.GetNodeNumber(uint16(group), 3)
-	next, description := base, ""
+	var next *topology.Signed
+	var description string
 	switch kind := f.random.IntN(9); {
 	case kind == 0:
 		id := keyid.New(uint16(group), 0, uint16(count), keyid.Ed25519, make([]byte, 32))

@@ -44,10 +44,13 @@ func (r *Report) checkCount(group, excludedNode, minCount int, description strin
 
 func isCurrent(node Node) bool { return node.State == client.NodeCurrent }
 
-// CheckCurrent returns an error unless every group has minCount current members.
+// isSigning is false for a restarted member that holds every share, and lacks the answers of 3 peers.
+func isSigning(node Node) bool { return isCurrent(node) && !node.isUnconfirmed }
+
+// CheckCurrent returns an error unless every group has minCount current members that may sign.
 func (r *Report) CheckCurrent(minCount int) error {
 	for group := range r.Groups {
-		if err := r.checkCount(group, noNode, minCount, "current members", isCurrent); err != nil {
+		if err := r.checkCount(group, noNode, minCount, "current members", isSigning); err != nil {
 			return err
 		}
 	}

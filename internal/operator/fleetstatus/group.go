@@ -23,7 +23,7 @@ const (
 type Group struct {
 	Group          int `json:"group"`
 	ReachableCount int `json:"reachable_count"`
-	// CurrentCount is the size of the largest set of current members with one wire version.
+	// CurrentCount is the size of the largest set of current members that may sign and have one wire version.
 	CurrentCount int `json:"current_count"`
 	// HasMixedVersions is true if the members that answered differ in their wire version.
 	HasMixedVersions bool `json:"mixed_wire_versions"`
@@ -167,7 +167,9 @@ func summarizeGroup(members []client.NodeStatus) Group {
 	group.SpareEd25519Keys, group.SpareSecp256k1Keys = seat.SelectQuorumHighest(spareEd25519Counts), seat.SelectQuorumHighest(spareSecp256k1Counts)
 	group.OldestShareAgeSeconds, group.IsFull = seat.SelectQuorumLowest(shareAges).Seconds(), fullCount >= seat.Threshold
 	group.IsSigningHeld = slices.ContainsFunc(answers, reportsSigningHold) &&
-		countMembers(answers, func(member client.NodeStatus) bool { return member.State == client.NodeCurrent && !reportsSigningHold(member) }) < seat.Threshold
+		countMembers(answers, func(member client.NodeStatus) bool {
+			return member.State == client.NodeCurrent && !reportsSigningHold(member)
+		}) < seat.Threshold
 	return group
 }
 

@@ -48,6 +48,7 @@ type Node struct {
 
 	// neededFormerMachines holds the seats whose former machine may have a log or a share that the group lacks.
 	neededFormerMachines seat.Set
+	isUnconfirmed        bool
 }
 
 // FormatAbsence returns AbsenceSeconds, or "unknown" for a node that is not current if no member has measured that.
@@ -79,7 +80,7 @@ func NewReport(fleet *client.FleetStatus) *Report {
 			report.Nodes = append(report.Nodes, summarizeNode(status, isHidden(status, members)))
 		}
 		group := summarizeGroup(members)
-		group.CurrentCount = len(selectCompatibleNodes(report.ListMembers(group.Group), isCurrent))
+		group.CurrentCount = len(selectCompatibleNodes(report.ListMembers(group.Group), isSigning))
 		if group.HasMixedVersions {
 			adviseUpgrade(report.ListMembers(group.Group))
 		}
@@ -145,7 +146,7 @@ func summarizeNode(status client.NodeStatus, isHidden bool) Node {
 		Zone: status.Zone, Address: status.Address, IsReachable: status.Err == nil, AbsenceSeconds: status.Absence.Seconds(),
 		Release: status.Release, WireVersion: status.WireVersion, ECDSASource: status.ECDSASource,
 		TopologyVersion: status.TopologyVersion, WaitingFor: status.WaitingFor, Remedy: status.Remedy, Alerts: status.Alerts, IsDraining: status.IsDraining, IsHidden: isHidden,
-		neededFormerMachines: status.Recovery.Remedy.FormerMachines,
+		neededFormerMachines: status.Recovery.Remedy.FormerMachines, isUnconfirmed: status.Recovery.Remedy.IsUnconfirmed,
 	}
 	if status.Err != nil {
 		node.Error = status.Err.Error()

@@ -65,7 +65,7 @@ func (s *Server) serveStatus(context.Context, *auth.Request) (*dilmunv1.GetStatu
 	}
 	for _, view := range status.Seats {
 		response.Seats = append(response.Seats, &dilmunv1.SeatStatus{
-			State: string(view.State), PendingUpdates: uint32(view.PendingUpdates), AbsenceMs: view.Absence.Milliseconds(),
+			State: string(view.State), PendingUpdates: uint32(view.PendingUpdates), AbsenceMs: view.GetLag().Milliseconds(),
 		})
 	}
 	for _, alert := range status.Alerts {

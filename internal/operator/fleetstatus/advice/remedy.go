@@ -19,8 +19,12 @@ func describeMemberRemedy(node int, remedy *recovery.Remedy, unreachable seat.Se
 	if remedy.FormerMachines == 0 || remedy.Kind == recovery.RemedyBlockedReplacement {
 		return text
 	}
+	var exception string
+	if len(remedy.RefreshedShards) > 0 {
+		exception = fmt.Sprintf(", which does not restore shards %v, because they were refreshed since", remedy.RefreshedShards)
+	}
 	return strings.TrimSuffix("if a former machine has its disks and stayed in safe custody, give it the seat back with "+formatOrders(group, remedy.FormerMachines, "replace %d --withdraw", " or ")+
-		" (--request FILE selects the machine); otherwise "+text, "; otherwise ")
+		" (--request FILE selects the machine)"+exception+"; otherwise "+text, "; otherwise ")
 }
 
 func describeRemedyKind(node int, remedy *recovery.Remedy, unreachable seat.Set) string {

@@ -47,6 +47,8 @@ func DescribeWait(group uint16, status *recovery.Status) string {
 	switch {
 	case text == "":
 		return ""
+	case remedy.IsUnconfirmed:
+		text += "; it does not sign until 3 peers have answered its restart check"
 	case remedy.Kind != recovery.RemedySilentPeers:
 	case status.IsRolledBack:
 		text += ", because its data directory was restored"
