@@ -42,6 +42,7 @@ func (s *State) advanceRosterAtBarrier(before roster.Roster, data []byte) (after
 // crossBarrier converts the state. after is the result of advanceRosterAtBarrier.
 func (s *State) crossBarrier(after roster.Roster) {
 	s.Format = FormatVersion
+	s.copyCreationHistories()
 	s.segmentOutcomes()
 	s.moveDelaysToShards()
 	s.applyRoster(after, false)

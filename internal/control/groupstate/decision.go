@@ -2,7 +2,10 @@ package groupstate
 
 import (
 	"cmp"
+	"maps"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -108,7 +111,30 @@ func (s *State) getHistoryKey(request *auth.Request) string {
 	if request.Operation != auth.CreateKey {
 		return request.CredentialID
 	}
-	return request.CredentialID + " create"
+	return request.CredentialID + creationSuffix
+}
+
+const creationSuffix = " create"
+
+// copyCreationHistories runs at the barrier. The history of a credential's other changes may have creations from before format 4, and does not tell which.
+func (s *State) copyCreationHistories() {
+	for _, credentialID := range slices.Collect(maps.Keys(s.RequestHistories)) {
+		if strings.HasSuffix(credentialID, creationSuffix) {
+			continue
+		}
+		source, target := s.RequestHistories[credentialID], s.RequestHistories[credentialID+creationSuffix]
+		merged := RequestHistory{
+			LatestExpiryMS: max(source.LatestExpiryMS, target.LatestExpiryMS), ForgottenThroughMS: max(source.ForgottenThroughMS, target.ForgottenThroughMS),
+			Rejections: map[[16]byte]Rejection{},
+		}
+		maps.Copy(merged.Rejections, target.Rejections)
+		for key, rejection := range source.Rejections {
+			if rejection.ExpiresAtMS > merged.Rejections[key].ExpiresAtMS {
+				merged.Rejections[key] = rejection
+			}
+		}
+		s.RequestHistories[credentialID+creationSuffix] = merged
+	}
 }
 
 func (s *State) findRejection(historyKey string, request *auth.Request, key [16]byte) (rejection Rejection, isFound bool) {
@@ -133,7 +159,7 @@ func (s *State) FindDecision(request *auth.Request) *Decision {
 		return cmp.Or(s.findStepDecision(request), &Decision{Flags: StepFlags{IsOpen: true}})
 	}
 	historyKeys := []string{s.getHistoryKey(request)}
-	if request.Operation == auth.CreateKey {
+	if request.Operation == auth.CreateKey && !s.separatesCreationHistories() {
 		// This one has the creations that were rejected before format 4.
 		historyKeys = append(historyKeys, request.CredentialID)
 	}

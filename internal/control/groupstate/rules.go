@@ -60,3 +60,6 @@ func (s *State) checkCandidateSize(candidate, logged *topology.Signed) error {
 
 // unitesSkippedRecoveries: a recovery order that the log gets together with its successor counts as known, instead of as the loss of a log.
 func (s *State) unitesSkippedRecoveries() bool { return s.HasLatestRules() }
+
+// separatesCreationHistories: what the log has forgotten of a credential's other changes refuses none of its creations.
+func (s *State) separatesCreationHistories() bool { return s.HasLatestRules() }
