@@ -13,6 +13,8 @@ A model tester disabled and enabled keys 315,000 times on real processes. For th
 
 The delays of pending deletions are now in their shard's chunk of records, which changes with them anyway. Each outcome is in memory twice.
 
+After 318,652 changes, the tester's script measured 72 ms of CPU time per single change (62 before them), 575 KiB of writes and no new term. The median was 188 ms (84 before), in one run on a host with about 36% steal time.
+
 The tests are in `groupstate/outcomesegment_test.go`. They compare sizes under both formats, and the forgotten outcomes with those of format 5.
 
 A tick had the same fault: it decoded every pending deletion, and copied a shard's records once per completed one. It now skips an unchanged shard without a due deletion, and copies each once (`massdeletion_test.go`).

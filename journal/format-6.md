@@ -2,14 +2,14 @@
 
 ## Problem
 
-Seven fixes changed the result of applying an entry. Stored entries must replay as before, an absent member fetches them from one peer, and a member of 82e9f125 must never apply an entry by the wrong rules.
+Several fixes changed the result of applying an entry. Stored entries must replay as before, an absent member fetches them from one peer, and a member of 82e9f125 must never apply an entry by the wrong rules.
 The barrier of format 5 had cost a frozen copy of the state machine, and has a known issue: any leader could log it before the upgrade.
 
 ## Options
 
 | question | option | verdict |
 | --- | --- | --- |
-| The old rules | A second frozen copy | No. It is 4,000 lines for 7 conditions. |
+| The old rules | A second frozen copy | No. It is thousands of lines for about a dozen conditions. |
 | | One predicate per rule, in `groupstate/rules.go` | **Chosen.** The pinned root of the fixture of format 5 guards the old side, and most tests run both. |
 | The barrier | The first entry of format 6, as for format 5 | No. 82e9f125 applies a corrupt leader's early one as an empty entry, and a later replay would not. |
 | | A flag in the reports of a tick | No. 82e9f125 ignores an unknown key, so a leader could add one to a stored report, whose signature would then fail only in the replay. |
@@ -34,6 +34,8 @@ Two other models reviewed the design. One found that a conflict's delays must no
 ## Cost
 
 Signing pauses in step 4 of the upgrade, as in each change of the wire. Each group logs one more entry and one more roster link. The barrier sorts the remembered outcomes once.
+
+An upgrade of 7 processes from 82e9f125 without load kept its command and its agent signing in step 3, after step 4, after a refresh and after a checkpoint.
 
 ## What remains
 
