@@ -61,6 +61,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 
 - [Certificates, entries and the refresh record](certified-log.md)
 - [One barrier for the old log formats](old-log-formats.md)
+- [Log format 6](format-6.md)
 - [When a started member may act on its disk](start-up-rule.md)
 - [A witness that a copy has outdated](start-numbers.md)
 - [How a member with an empty or old disk returns](rejoin.md)
