@@ -37,28 +37,34 @@ func (c *Collector) RemoveInvalidReports(checkReport func(*groupstate.Report) er
 
 // Advance starts a collection if isDue. It returns the reports for the tick after
 // tickIndex once they are complete, and until then the members to ask for theirs.
-func (c *Collector) Advance(tickIndex uint64, isDue bool, members seat.Set, now time.Duration) (reports []groupstate.Report, asked seat.Set) {
-	var age time.Duration
+// slowRoundTrip is the longest round trip of a member that the tick should wait for, or 0.
+func (c *Collector) Advance(tickIndex uint64, isDue bool, members seat.Set, slowRoundTrip, now time.Duration) (reports []groupstate.Report, asked seat.Set) {
+	// The member must apply the last tick before it can answer.
+	timeout, age := max(reportTimeout, 3*slowRoundTrip), time.Duration(0)
 	if c.IsRunning() && c.tickIndex == tickIndex {
 		age = now - c.startedAt
 	} else if *c = (Collector{}); !isDue {
 		return nil, 0
 	}
-	if !c.IsRunning() || age > c.maxAge {
+	if !c.IsRunning() || age > max(c.maxAge, 2*timeout) {
 		// The limit grows, so that a log whose every entry is that slow still gets ticks.
 		*c = Collector{tickIndex: tickIndex, startedAt: now, maxAge: 2 * max(age, reportTimeout)}
 	}
+	missing := members
 	for _, report := range c.reports {
 		if report != nil {
-			reports, members = append(reports, *report), members.Without(report.Seat)
+			reports, missing = append(reports, *report), missing.Without(report.Seat)
 		}
 	}
 	switch {
-	case len(reports) >= seat.Threshold && (members == 0 || now-c.startedAt > reportTimeout):
+	case len(reports) >= seat.Threshold && (missing == 0 || now-c.startedAt > timeout):
 		*c = Collector{}
 		return reports, 0
-	case deadline.AdvanceIfDue(&c.requestAt, now, deadline.ResendInterval):
+	case !deadline.AdvanceIfDue(&c.requestAt, now, deadline.ResendInterval):
+		return nil, 0
+	case timeout > reportTimeout:
+		// The near members replace their reports, so the longer wait makes no clock older.
 		return nil, members
 	}
-	return nil, 0
+	return nil, missing
 }

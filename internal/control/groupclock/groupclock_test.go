@@ -60,12 +60,12 @@ func TestCollectorReturnsReportsOrAsksForThem(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var c Collector
-			_, asked := c.Advance(0, true, seat.Full, 0)
+			_, asked := c.Advance(0, true, seat.Full, 0, 0)
 			require.Equal(t, seat.Full, asked)
 			for i := range test.reporters.All() {
 				c.AddReport(&groupstate.Report{Seat: i})
 			}
-			reports, asked := c.Advance(test.tickIndex, false, seat.Full, test.elapsed)
+			reports, asked := c.Advance(test.tickIndex, false, seat.Full, 0, test.elapsed)
 			require.Len(t, reports, test.expectedCount)
 			require.Equal(t, test.expectedAsked, asked)
 			require.Equal(t, reports == nil && test.tickIndex == 0, c.IsRunning())

@@ -27,10 +27,15 @@ const (
 	maxRoundTrip = 5 * time.Second
 )
 
-// getDelay returns the decaying peak of a peer's round trips, or the lateness of its next heartbeat.
+// getPeakRoundTrip returns the decaying peak of a peer's round trips.
+func (t *peerTable) getPeakRoundTrip(index seat.Index) time.Duration {
+	p := &t.rows[index]
+	return time.Duration(float64(p.peakRoundTrip) * math.Exp2(-float64(t.clock.GetUptime()-p.peakAt)/float64(delayHalfLife)))
+}
+
+// getDelay returns getPeakRoundTrip, or the lateness of the peer's next heartbeat.
 func (t *peerTable) getDelay(index seat.Index) time.Duration {
-	p, now := &t.rows[index], t.clock.GetUptime()
-	return max(time.Duration(float64(p.peakRoundTrip)*math.Exp2(-float64(now-p.peakAt)/float64(delayHalfLife))), now-p.receivedAt-heartbeatInterval)
+	return max(t.getPeakRoundTrip(index), t.clock.GetUptime()-t.rows[index].receivedAt-heartbeatInterval)
 }
 
 // recordRoundTrip follows recordHeartbeat.

@@ -60,9 +60,20 @@ func (m *Member) collectTick() []groupstate.Report {
 		l.collector.RemoveInvalidReports(m.state.CheckReport)
 	}
 	isDue := m.state.TickIndex < l.firstIndex || m.groupClock.GetTimeSinceTick(now) >= m.topology.Settings.GetTickPeriod()
-	reports, asked := l.collector.Advance(m.state.TickIndex, isDue, m.authority.getIntactPeers().With(m.config.Seat), now)
+	reports, asked := l.collector.Advance(m.state.TickIndex, isDue, m.authority.getIntactPeers().With(m.config.Seat), m.getOmittedRoundTrip(), now)
 	if asked != 0 {
 		m.multicastMessage(asked, &Message{ReportRequest: new(m.state.TickIndex)})
 	}
 	return reports
+}
+
+// getOmittedRoundTrip returns the longest round trip of a stable peer that the last tick lacks. The log is kept for such a peer, and erasure may need its report.
+// A leader's first tick waits for none, because its exchanges wait for that tick.
+func (m *Member) getOmittedRoundTrip() (longest time.Duration) {
+	for i := range (m.authority.getIntactPeers() &^ m.peers.getUnstable(m.getLiveSeats())).All() {
+		if roundTrip := m.peers.getPeakRoundTrip(i); m.state.Seats[i].BehindIndex != 0 && m.state.TickIndex >= m.leadership.firstIndex && roundTrip <= maxRoundTrip {
+			longest = max(longest, roundTrip)
+		}
+	}
+	return longest
 }

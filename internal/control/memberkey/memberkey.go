@@ -79,6 +79,8 @@ type Keys struct {
 	// seenKeys holds the roster's keys, and seenAt the uptime at which this process first saw each.
 	seenKeys [seat.Count]roster.Key
 	seenAt   [seat.Count]time.Duration
+	// replacedSeats holds the seats whose key this process has seen change.
+	replacedSeats seat.Set
 }
 
 // keyOrigin describes the last member key that this process generated.
@@ -157,6 +159,9 @@ func (k *Keys) SignDigest(key roster.Key, digest [32]byte) []byte {
 func (k *Keys) ObserveRoster(current roster.Roster) {
 	for i, key := range current.Keys {
 		if k.seenKeys[i] != key {
+			if k.seenKeys[i] != (roster.Key{}) {
+				k.replacedSeats = k.replacedSeats.With(seat.Index(i))
+			}
 			k.seenKeys[i], k.seenAt[i] = key, k.config.GetUptime()
 		}
 	}
@@ -166,7 +171,10 @@ func (k *Keys) ObserveRoster(current roster.Roster) {
 // this process's uptime since ObserveRoster, because two corrupt members can hold back the group's time.
 func (k *Keys) FilterOlderThan(age time.Duration, state *groupstate.State, groupTimeMS int64) seat.Set {
 	return seat.Full.Filter(func(i seat.Index) bool {
-		return time.Duration(groupTimeMS-state.Seats[i].KeySetAtMS)*time.Millisecond > age ||
+		// The state dates a key by the tick before it. Until the next tick, each new key would seem as old as that one.
+		// A member sees the change of its own key at once, so its rotation is never late for that.
+		isDatedByUptime := state.Seats[i].KeySetAtMS == state.TimeMS && (k.replacedSeats.Has(i) || k.seenKeys[i] != state.Roster.Keys[i] && k.seenKeys[i] != roster.Key{})
+		return !isDatedByUptime && time.Duration(groupTimeMS-state.Seats[i].KeySetAtMS)*time.Millisecond > age ||
 			k.seenKeys[i] == state.Roster.Keys[i] && k.config.GetUptime()-k.seenAt[i] > age
 	})
 }
