@@ -47,3 +47,24 @@ A model compared the README, the manual and the schemas of 6f5d503 with those of
 | Only a corrupt peer passes the log to an expired member. | A [peer with a reset clock](bug-wrong-clocks.md) does too, which is added as a known issue. |
 | A later shard file prevents an abandonment. | Not if 4 members have that epoch, because the group then [stayed down](bug-lost-logs-strand-shares.md). The changes that this can undo are a known issue. |
 | Each share ends at its shard's next refresh. | Archived shares of a shard that no log has are never refreshed. They stayed on disk before too, and are part of the known issue on lost logs. |
+
+## Contradictions in the documents of 82e9f125
+
+A model listed 14, and another checked each against the code. No promise was reworded.
+
+| contradiction | outcome |
+| --- | --- |
+| 1. Any 4 sign, but 6 rebooted members wait, and failed checks refuse ECDSA. | The wait stays a known issue: signing without the seventh can answer wrongly. The refusal needs a corrupt member among the only 4, and accepting it would leak a setup's secret. |
+| 2. 2 s, or 14 s for `SignBatch`. | Each request has the timeout of `Sign`, and they take turns. The page says so. |
+| 3. Unconditional promises beside the limits. | The promises stay. Each of those limits has its [argument](limits-without-a-fix.md) and a test that is expected to fail. |
+| 4. Every 4 hours, but a corrupt member stops refresh. | The code gives less. It is an open bug in the known issues. |
+| 5. No process holds a key, but an importer does. | The importer has that key before it calls. No server learns it. The README says so beside the imports. |
+| 6. No mistake locks a key, but a mistaken owner does. | The code gives less for a creation that no owner signs. Requiring that signature would break every program that creates wallets for offline owners. It stays a known limit. |
+| 7. Three corrupt members cannot stop signing, but cause refusals. | The code gives less. It is an open bug in the known issues. |
+| 8. No refusal 2 s after an overload, but the measurements have some. | The code gives less. The known issues on floods and reconnecting clients are open. |
+| 9. `refresh_overdue` at 3 h 22 min, or at 4 h. | The first is the node's alert, and the second the Prometheus rule. The runbook names both. |
+| 10. A topology of 3 or of 8 MiB. | The second is the size of a file, which may be UTF-16. The SDK's page says so. |
+| 11. The outcome `unknown` is always retryable. | The code was wrong, and now decides by the error's code in both SDKs. |
+| 12. `new_owner_signatures` in creations. | The schema's comment was wrong. |
+| 13. `CompareBranch` needs a credential. | The page was wrong. |
+| 14. A label holds for every credential. | Within its namespace, as the page and the schema now say. |
