@@ -924,3 +924,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 2668e647 | A conflict no longer cancels a delay, and a wrong owner signature is rejected only if the credential has signed it. Two expected failures became ordinary tests. | They asserted the old rules. The new tests require the suspension, the cancellation by the order, and both kinds of denial. |
 | 02e64d45 | A snapshot may have one more chunk file. `TestReturningBranchHaltsNothingAndLosesNoKey` requires a suspended deletion at the conflict, and the cancelled one after the replacement. | The outcomes have their own chunk. The final state is the same. |
 | "Expect the outcome unknown for a deletion without any owner signature" | The agent's `permission_denied` has the outcome `unknown` there. | It follows [the new rule](bug-stripped-owner-signature.md). |
+| "Change a test: log its topology with fewer groups under the rules of format 5" | The setup of `TestLabelThatAnUnpushedGroupForwardedKeepsItsKey` applies that one entry under the earlier rules. | Format 6 refuses a topology with fewer groups. The state after the entry, the later steps and the assertions are the same. |

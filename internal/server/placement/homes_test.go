@@ -100,7 +100,10 @@ func TestLabelThatAnUnpushedGroupForwardedKeepsItsKey(t *testing.T) {
 	}
 	for group := range reduced.Groups {
 		c.logs[group].Lock()
+		// Only the rules of format 5 let a log take a topology with fewer groups. The rest of the test has the latest rules.
+		c.logs[group].State.Format = groupstate.EntryFormat
 		errs := c.logs[group].applyCommand(currentFormat, &groupstate.Command{Topology: reduced.Document})
+		c.logs[group].State.Format = groupstate.FormatVersion
 		c.logs[group].Unlock()
 		require.Empty(t, errs)
 	}
