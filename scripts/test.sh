@@ -7,7 +7,7 @@ source scripts/toolchain.env
 source scripts/test-packages.sh
 
 status=0
-go test -timeout 60m "$@" "${cpu_bound_packages[@]}" || status=$?
-go test -timeout 60m -p $((($(nproc) + 3) / 4)) "$@" "${real_time_packages[@]}" || status=$?
-go test -timeout 90m -p 1 "$@" "${process_packages[@]}" || status=$?
+test_cpu_bound_packages "$@" || status=$?
+test_real_time_packages "$@" || status=$?
+test_process_packages "$@" || status=$?
 exit $status
