@@ -6,4 +6,6 @@ This was listed as a limit. A model that reviewed the design saw that creations 
 
 **Fix.** From format 6, such a denial decides nothing unless the credential has signed those signatures. `TestCopyWithoutTheOwnersSignatureVoidsNoChangeOfOwner` shows the fault under format 5, and the fix under format 6.
 
+A missing role for a first owner depends on no signature, and is still rejected. The first version missed that, and two tests on real processes caught it.
+
 **Cost.** That `permission_denied` has the outcome `unknown`. The review had expected no change for the SDKs. But they cover the signatures only if there are any, so their change without any owner gets that outcome too. It looks exactly like a stripped copy.

@@ -62,6 +62,10 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 func (s *State) checkKeyOwners(request *auth.Request, owner auth.Owner) error {
 	err := ownership.VerifyOwner(request, s.Scope.ClusterID, owner)
 	if err == nil {
+		// No copy has another role, so this is a rejection.
+		if err := ownership.CheckFirstOwnerRole(request, s.topology, owner); err != nil {
+			return err
+		}
 		err = ownership.VerifyNewOwner(request, s.topology, owner)
 	}
 	if err != nil && (request.Operation.ProtectsOwner() || s.skipsUncoveredDenials() && !request.CoversOwnerSignatures(s.topology)) {

@@ -103,8 +103,8 @@ func (rules Rules) VerifyNewOwner(r *auth.Request, t *topology.Topology, current
 	if !r.Operation.HasNewOwner() {
 		return nil
 	}
-	if credential := t.FindCredential(r.CredentialID); len(currentOwner) == 0 && (credential == nil || !slices.Contains(credential.Roles, topology.RoleOperate)) {
-		return newDenial("key %v has no owner, so %v also requires the role %q, which credential %q lacks", r.KeyID, r.Operation, topology.RoleOperate, r.CredentialID)
+	if err := CheckFirstOwnerRole(r, t, currentOwner); err != nil {
+		return err
 	}
 	current, currentErr := currentOwner.DecodeSet()
 	next, nextErr := r.Owner.DecodeSet()
@@ -126,6 +126,14 @@ func (rules Rules) VerifyNewOwner(r *auth.Request, t *topology.Topology, current
 	// A retained owner may be lost, or may never have signed, because its signature of the creation is optional.
 	if _, err := rules.findSigner(next.Owners, statement, append(slices.Clip(r.NewOwnerSignatures), r.OwnerSignature)...); err != nil {
 		return newDenial("none of the resulting owners has signed this request; add the signature of one to new_owner_signatures")
+	}
+	return nil
+}
+
+// CheckFirstOwnerRole is the part of VerifyNewOwner that reads no signature.
+func CheckFirstOwnerRole(r *auth.Request, t *topology.Topology, currentOwner auth.Owner) error {
+	if credential := t.FindCredential(r.CredentialID); r.Operation.HasNewOwner() && len(currentOwner) == 0 && (credential == nil || !slices.Contains(credential.Roles, topology.RoleOperate)) {
+		return newDenial("key %v has no owner, so %v also requires the role %q, which credential %q lacks", r.KeyID, r.Operation, topology.RoleOperate, r.CredentialID)
 	}
 	return nil
 }
