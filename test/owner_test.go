@@ -56,8 +56,17 @@ func TestNoOwnerChangeLocksAKey(t *testing.T) {
 	}
 
 	c.requireRejection(apierror.PermissionDenied, buildRequest("signer", signerKey, firstOwner, firstOwner))
-	c.requireRejection(apierror.PermissionDenied, buildRequest(adminID, adminKey, firstOwner, nil))
-	c.requireRejection(apierror.PermissionDenied, buildRequest(adminID, adminKey, firstOwner, secondOwner))
+	// The log decides on the owners' signatures only once the credential has signed those.
+	wrongProof := buildRequest(adminID, adminKey, firstOwner, secondOwner)
+	for _, uncovered := range []*auth.Request{buildRequest(adminID, adminKey, firstOwner, nil), wrongProof} {
+		for _, node := range allNodes {
+			failure := c.sendChange(node, uncovered)
+			require.NotNil(t, failure, "node %d applied the request", node)
+			require.Equal(t, [2]any{apierror.PermissionDenied, apierror.OutcomeUnknown}, [2]any{failure.Code, failure.Outcome}, failure)
+		}
+	}
+	wrongProof.SignWithOwnerSignatures(clusterID, adminKey)
+	c.requireRejection(apierror.PermissionDenied, wrongProof)
 	c.requireSignatures([]client.Key{key})
 
 	owned, err := c.sdk.SetOwner(c.ctx, key.ID, firstOwner, nil)
@@ -67,6 +76,7 @@ func TestNoOwnerChangeLocksAKey(t *testing.T) {
 	// The second owner signs a transfer before it owns the key, and the same bytes are sent again afterwards.
 	early := buildRequest("signer", signerKey, firstOwner, firstOwner)
 	require.NoError(t, early.SignAsOwner(clusterID, secondOwner))
+	early.SignWithOwnerSignatures(clusterID, signerKey)
 	c.requireRejection(apierror.PermissionDenied, early)
 	transfer := buildRequest("signer", signerKey, secondOwner, secondOwner)
 	require.NoError(t, transfer.SignAsOwner(clusterID, firstOwner))
