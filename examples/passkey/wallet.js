@@ -4,6 +4,8 @@ const hashText = (text) => crypto.subtle.digest("SHA-256", encodeText(text));
 const encodeBase64 = (buffer) => btoa(String.fromCharCode(...new Uint8Array(buffer)));
 const encodeBase64URL = (buffer) => encodeBase64(buffer).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
 const decodeBase64 = (text) => Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
+// The name may change during an operation, and the page must not show one user's result under another's name.
+const isSelected = (user) => user === getElement("user").value;
 
 // localStorage has these items:
 //   user                the content of that field
@@ -59,6 +61,7 @@ const buildSigners = (recoveryPrivateKey, newPasskey) => ({
 
 // Only the owner can stop a thief of the recovery code. A real backend also notifies the owner, who may not open the page in time.
 function showPendingRecovery(user, { recoverAt, newPasskey }) {
+  if (!isSelected(user)) return;
   const isForeign = recoverAt && newPasskey !== localStorage.getItem(`recovery:${user}`);
   getElement("warning").textContent = isForeign
     ? `Another passkey takes over this wallet at ${new Date(recoverAt).toLocaleString()}. If you did not start this recovery, press "Cancel the recovery".`
@@ -82,8 +85,7 @@ async function callBackend(user, operation, fields, signers) {
   throw new Error("the backend ended its response without a result");
 }
 
-async function callAsOwner(user, operation, fields) {
-  const { passkey } = await callBackend(user, "show");
+function callAsOwner({ passkey }, user, operation, fields) {
   return callBackend(user, operation, fields, { passkey: (statement) => signWithPasskey(statement, passkey) });
 }
 
@@ -93,10 +95,14 @@ function findWallet(user) {
   });
 }
 
+// What the user has typed into the field of the code. It outlasts a correction of the name.
+let typedCode = "";
+
 function showStoredCode() {
-  getElement("code").value = localStorage.getItem(`code:${getElement("user").value}`) ?? "";
+  const storedCode = localStorage.getItem(`code:${getElement("user").value}`);
+  getElement("code").value = storedCode ?? typedCode;
   // A stray key press must not change the code that the user is writing down.
-  getElement("code").readOnly = getElement("code").value !== "";
+  getElement("code").readOnly = storedCode !== null;
 }
 
 // The user may have deleted a passkey since this page created it. A browser reports that like a dismissed prompt.
@@ -147,17 +153,25 @@ const operations = {
     const isOwnWallet = wallet.recoveryKey === creation.recoveryKey;
     if (creation.recoveryKey && !isOwnWallet) localStorage.removeItem(`code:${user}`);
     showStoredCode();
-    if (!isOwnWallet) throw new Error(`this user already has the wallet ${wallet.address}`);
+    // A repeated click finds the wallet that the first one created.
+    const isRepetition = !creation.recoveryKey && localStorage.getItem(`credential:${wallet.passkey}`);
+    if (!isOwnWallet && !isRepetition) throw new Error(`this user already has the wallet ${wallet.address}`);
     return wallet;
   },
   confirm(user) {
     if (localStorage.getItem(`creation:${user}`)) throw new Error("the creation is unfinished; press Create again");
     localStorage.removeItem(`code:${user}`);
+    typedCode = "";
     showStoredCode();
-    return { status: "this browser does not have the recovery code any more" };
+    const otherUsers = Object.keys(localStorage).filter((item) => item.startsWith("code:")).map((item) => item.slice("code:".length));
+    const remainder = otherUsers.length > 0 ? `, but still has one for ${otherUsers.sort().join(", ")}` : "";
+    return { status: `this browser has no recovery code for ${user}${remainder}` };
   },
   show: (user) => callBackend(user, "show"),
-  sign: (user) => callAsOwner(user, "sign", { message: getElement("message").value }),
+  async sign(user) {
+    const message = getElement("message").value;
+    return callAsOwner(await callBackend(user, "show"), user, "sign", { message });
+  },
   async recover(user) {
     const { privateKey, publicKey } = await importRecoveryCode(getElement("code").value);
     const wallet = await callBackend(user, "show");
@@ -172,7 +186,11 @@ const operations = {
     localStorage.setItem(`recovery:${user}`, newPasskey);
     return callBackend(user, "recover", { newPasskey }, buildSigners(privateKey, newPasskey));
   },
-  cancel: (user) => callAsOwner(user, "cancel"),
+  async cancel(user) {
+    const wallet = await callBackend(user, "show");
+    // A repeated click finds no pending recovery.
+    return wallet.recoverAt ? callAsOwner(wallet, user, "cancel") : wallet;
+  },
 };
 
 for (const [name, runOperation] of Object.entries(operations)) {
@@ -180,10 +198,12 @@ for (const [name, runOperation] of Object.entries(operations)) {
   getElement(name).onclick = () => navigator.locks.request("wallet", { ifAvailable: true }, async (lock) => {
     if (!lock) return;
     getElement("result").textContent = "";
+    const user = getElement("user").value;
+    const showResult = (result) => (getElement("result").textContent = isSelected(user) ? JSON.stringify(result, null, 2) : "");
     try {
-      getElement("result").textContent = JSON.stringify(await runOperation(getElement("user").value), null, 2);
+      showResult(await runOperation(user));
     } catch (error) {
-      getElement("result").textContent = JSON.stringify({ error: error.message }, null, 2);
+      showResult({ error: error.message });
     }
   });
 }
@@ -191,9 +211,10 @@ for (const [name, runOperation] of Object.entries(operations)) {
 getElement("user").value = localStorage.getItem("user") ?? getElement("user").value;
 getElement("user").oninput = () => {
   localStorage.setItem("user", getElement("user").value);
-  getElement("warning").textContent = "";
+  getElement("warning").textContent = getElement("result").textContent = "";
   showStoredCode();
 };
+getElement("code").oninput = () => (typedCode = getElement("code").value);
 showStoredCode();
 // This shows a pending recovery. The user's next operation reports any error.
 findWallet(getElement("user").value).catch(() => {});
