@@ -12,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/base/atomicfile"
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
 // sessionFile is the result of `key delegate`. Only Certificate is read; the other fields repeat it for people.
@@ -38,10 +39,12 @@ func (c *keyDelegateCommand) Run(ctx context.Context, app *application, sdk *cli
 	if err := checkWritable(c.OutputFile); err != nil {
 		return err
 	}
-	file := sessionFile{KeyID: c.KeyID, SessionPublicKey: c.SessionPublicKey.encoded, ExpiresAt: time.Now().Add(c.ExpiresIn).UTC().Truncate(time.Millisecond)}
-	if file.Certificate, err = sdk.Delegate(ctx, c.KeyID, c.OwnerKey.signer, file.SessionPublicKey, file.ExpiresAt); err != nil {
+	file := sessionFile{KeyID: c.KeyID, SessionPublicKey: c.SessionPublicKey.encoded}
+	if file.Certificate, err = sdk.Delegate(ctx, c.KeyID, c.OwnerKey.signer, file.SessionPublicKey, time.Now().Add(c.ExpiresIn)); err != nil {
 		return err
 	}
+	certificate, _, _ := auth.CutSessionCertificate(file.Certificate) // Delegate has encoded it.
+	file.ExpiresAt = time.UnixMilli(certificate.ExpiresAtMS).UTC()
 	text, _ := json.Marshal(file) // The expiry is within 30 days, so it encodes.
 	if err := atomicfile.Write(c.OutputFile, append(text, '\n'), 0o644); err != nil {
 		return err

@@ -3,7 +3,13 @@ import { generateKeyPairSync } from "node:crypto";
 import { test } from "node:test";
 import { Psbt, payments } from "bitcoinjs-lib";
 import { createBitcoinSigner } from "../src/bitcoin.js";
-import { type OwnerSigner, createOwnerSigner, createSessionSigner, encodeOwner } from "../src/index.js";
+import {
+  MAX_SESSION_LIFETIME_MS,
+  type OwnerSigner,
+  createOwnerSigner,
+  createSessionSigner,
+  encodeOwner,
+} from "../src/index.js";
 import { assertRefusal, startCluster } from "./cluster.js";
 
 const client = await (await startCluster()).openClient();
@@ -42,4 +48,13 @@ test("a session key changes nothing, and signs nothing after the revocation", as
   await assertRefusal(client.sign(key.id, digest, session), "permission_denied", /have ended/);
   await client.sign(key.id, digest, await startSession());
   await assertRefusal(client.delegate(key.id, sessionPublicKey, 31 * 86_400_000, { ownerSigner }), "invalid_argument");
+});
+
+test("a session of the longest lifetime signs although the client's clock is ahead", async (context) => {
+  const readSystemTime = Date.now;
+  const clock = context.mock.method(Date, "now", () => readSystemTime() + 120_000);
+  const certificate = await client.delegate(key.id, sessionPublicKey, MAX_SESSION_LIFETIME_MS, { ownerSigner });
+  clock.mock.restore();
+  const sessionSigner = createSessionSigner(certificate, createOwnerSigner(sessionKeys.privateKey));
+  assert.ok(await client.sign(key.id, digest, { ownerSigner: sessionSigner }));
 });
