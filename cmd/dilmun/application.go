@@ -140,7 +140,8 @@ var remedies = map[client.Code]string{
 }
 
 func describeError(err error) string {
-	if remedy, ok := remedies[client.GetErrorCode(err)]; ok && !strings.Contains(err.Error(), "dilmun status") {
+	hasRemedy := strings.Contains(err.Error(), "dilmun status") || strings.Contains(err.Error(), "`dilmun fleet ")
+	if remedy, ok := remedies[client.GetErrorCode(err)]; ok && !hasRemedy {
 		return err.Error() + "\n" + remedy
 	}
 	return err.Error()

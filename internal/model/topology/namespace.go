@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // DefaultNamespace is the name of the namespace of a key whose creation named none. A key's record has "" for it.
@@ -15,7 +16,12 @@ var namespacePattern = regexp.MustCompile(`^[a-z0-9._-]{1,64}$`)
 // ValidateNamespace checks the name of a namespace. It does not quote it.
 func ValidateNamespace(name string) error {
 	if !namespacePattern.MatchString(name) {
-		return fmt.Errorf("namespace has %d bytes, expected 1 to 64 lower-case letters, digits, dots, hyphens and underscores", len(name))
+		// The error does not quote name, which may be a secret in the wrong field.
+		cause := fmt.Sprintf("%d bytes", len(name))
+		if index := strings.IndexFunc(name, func(character rune) bool { return !namespacePattern.MatchString(string(character)) }); index >= 0 {
+			cause = fmt.Sprintf("a capital letter or another invalid character at position %d", index+1)
+		}
+		return fmt.Errorf("namespace has %s, expected 1 to 64 lower-case letters, digits, dots, hyphens and underscores", cause)
 	}
 	return nil
 }
