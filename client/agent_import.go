@@ -35,6 +35,7 @@ func (a *Agent) ImportKeys(ctx context.Context, message *dilmunv1.ImportKeysRequ
 		encoded := &dilmunv1.ImportResult{Error: failure.GetError(), ErrorMessage: failure.GetErrorMessage()}
 		if result.Key != nil {
 			encoded.Key = encodeKeys(*result.Key)[0]
+			encoded.Key.LacksOrigin = result.Key.LacksOrigin
 		}
 		response.Results = append(response.Results, encoded)
 	}

@@ -62,7 +62,7 @@ func encodeKeys(keys ...Key) []*dilmunv1.Key {
 			UnhealedNodes: encodeNodes(key.UnhealedNodes), UnhealedRunningNodes: encodeNodes(key.UnhealedRunningNodes),
 		}
 		if key.IsConfirmed {
-			messages[i].ChainCode, messages[i].SessionGeneration = key.root.ChainCode, key.sessionGeneration
+			messages[i].ChainCode, messages[i].Origin, messages[i].SessionGeneration = key.root.ChainCode, apiwire.EncodeOrigin(key.root.Origin), key.sessionGeneration
 		}
 		if key.Recovery != nil {
 			messages[i].PendingOwner, messages[i].RecoverAtMs = key.Recovery.Owner, key.Recovery.RecoverAt.UnixMilli()

@@ -19,6 +19,7 @@ type ImportInput struct {
 	// it may also be WIF or an xprv, and for Ed25519 a Solana keypair in Base58 or as a JSON array.
 	PrivateKey string
 	// Path, such as m/44'/60'/0'/0/0, selects the key of a mnemonic, which requires it, or of an xprv.
+	// For an xprv that is no master key it is relative, such as 0/5.
 	Path string
 	// Passphrase is that of a mnemonic, if it has one.
 	Passphrase string

@@ -144,7 +144,11 @@ func (m *importer) sendRequests(ctx context.Context, requests []importRequest) e
 	}
 	var calls [][]importRequest
 	for _, part := range parts {
-		calls = slices.AppendSeq(calls, slices.Chunk(part, m.callSize))
+		callSize := m.callSize
+		for _, request := range part {
+			callSize = min(callSize, apiwire.CountImportsPerCall(len(request.owner)))
+		}
+		calls = slices.AppendSeq(calls, slices.Chunk(part, callSize))
 	}
 	return m.runCalls(ctx, calls)
 }
@@ -208,6 +212,9 @@ func (m *importer) fetchAnswers(ctx context.Context, requests []importRequest) (
 }
 
 func (m *importer) setResult(task importTask, result ImportResult) {
+	if key := result.Key; key != nil {
+		key.LacksOrigin = key.root.Origin.Depth == 0 && task.secret.Origin.Depth > 0
+	}
 	*task.result = result
 	m.progressTime.Store(new(time.Now()))
 }
@@ -228,6 +235,9 @@ func (m *importer) handleLookup(task importTask, key *Key, err error) error {
 		m.setResult(task, ImportResult{Err: apierror.New(apierror.KeyDeleted, "label %q names the deleted key %s; use a new label", task.label, key.ID)})
 	case err == nil && key.State == KeyPendingDeletion:
 		m.setResult(task, ImportResult{Err: apierror.New(apierror.KeyDisabled, "label %q names key %s, which is scheduled for deletion; cancel that, or use a new label", task.label, key.ID)})
+	// The lookup states no origin, because a key that was imported without one must stay the result of a repetition.
+	case err == nil && key.root.Origin.Depth > 0 && task.secret.Origin.Depth > 0 && key.root.Origin != task.secret.Origin:
+		m.setResult(task, ImportResult{Err: apierror.New(apierror.Conflict, "label %q names this key with another depth, parent fingerprint or child index, and so with another xpub; use a new label", task.label)})
 	case err == nil || code == apierror.Conflict:
 		m.setResult(task, ImportResult{Key: key, Err: err})
 	case code != apierror.KeyNotFound:
@@ -252,7 +262,7 @@ func (m *importer) createKeys(ctx context.Context, tasks []importTask) error {
 	for to, part := range parts {
 		running.Go(func() error {
 			for len(part) > 0 {
-				group, masks, err := m.reserveMasks(ctx, to.group, part[0].scheme, len(part))
+				group, masks, err := m.reserveMasks(ctx, to.group, part[0].scheme, min(len(part), auth.MaxCreateCount))
 				if err != nil {
 					return err
 				}
@@ -295,7 +305,7 @@ func (m *importer) reserveMasks(ctx context.Context, preferred uint16, scheme Sc
 func (m *importer) buildCreation(ctx context.Context, task importTask, group uint16, mask *importshare.Mask) importRequest {
 	body := task.buildRequest(m.namespace)
 	body.Group, body.HasGroup, body.CredentialID, body.RequestID = group, true, m.client.credentialID, auth.GeneratedIDPrefix+rand.Text()
-	body.Import.Shard, body.Import.Slot = mask.Shard, mask.Slot
+	body.Import.Shard, body.Import.Slot, body.Import.Origin = mask.Shard, mask.Slot, auth.ImportOrigin(task.secret.Origin)
 	body.Import.Tweak = new(mask.Secret.Subtract(&task.secret.Scalar, &mask.Secret).Encode())[:]
 	body.ProveImport(m.client.topology.Load().ClusterID, &task.secret.Scalar)
 	return importRequest{importTask: task, body: body, handleAnswer: func(key *Key, err error) error {

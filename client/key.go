@@ -75,6 +75,9 @@ type Key struct {
 	Namespace string
 	// IsImported reports that the key comes from ImportKeys, and so has existed whole.
 	IsImported bool
+	// LacksOrigin is set only by an import. The key was imported earlier without its position in the wallet, so its xpub
+	// has depth 0, unlike the wallet's. The addresses are the same.
+	LacksOrigin bool
 	// UnhealedNodes is set only by RefreshKey. It lists the nodes that took no part with new keys, so that an earlier copy
 	// of them still gives their shares. UnhealedRunningNodes lists those of them that are not down or refused.
 	UnhealedNodes, UnhealedRunningNodes []int
@@ -103,7 +106,7 @@ func encodeNodes(nodes []int) (numbers []uint32) {
 func decodeKeys(group uint16, messages []*dilmunv1.Key) ([]Key, error) {
 	keys := make([]Key, len(messages))
 	for i, message := range messages {
-		id, compressed, err := apiwire.DecodePublicKey(message)
+		id, root, err := apiwire.DecodeRoot(message)
 		if err != nil {
 			return nil, err
 		}
@@ -111,11 +114,11 @@ func decodeKeys(group uint16, messages []*dilmunv1.Key) ([]Key, error) {
 			return nil, fmt.Errorf("key %v is in group %d, expected %d", id, id.Group, group)
 		}
 		keys[i] = Key{
-			ID: message.GetKeyId(), Scheme: id.Scheme, PublicKey: id.Scheme.FormatPublicKey(compressed),
+			ID: message.GetKeyId(), Scheme: id.Scheme, PublicKey: id.Scheme.FormatPublicKey(root.PublicKey),
 			Epoch: message.GetEpoch(), State: KeyState(message.GetState()), Owner: message.GetOwner(), OwnerType: auth.Owner(message.GetOwner()).GetType(),
 			UnhealedNodes: decodeNodes(group, message.GetUnhealedNodes()), UnhealedRunningNodes: decodeNodes(group, message.GetUnhealedRunningNodes()),
 			Namespace: message.GetNamespace(), IsImported: message.GetIsImported(), sessionGeneration: message.GetSessionGeneration(),
-			root: walletkey.Root{Scheme: id.Scheme, PublicKey: compressed, ChainCode: message.GetChainCode()},
+			root: root,
 		}
 		if len(message.GetPendingOwner()) > 0 {
 			keys[i].Recovery = &Recovery{Owner: message.GetPendingOwner(), RecoverAt: time.UnixMilli(message.GetRecoverAtMs())}

@@ -59,6 +59,9 @@ func (c *keyImportCommand) Run(ctx context.Context, app *application, sdk *clien
 			for i, result := range results {
 				if result.Err == nil {
 					keys = append(keys, *result.Key)
+					if result.Key.LacksOrigin {
+						fmt.Fprintf(os.Stderr, "dilmun: line %d: the key was imported earlier with depth 0, so it has the wallet's addresses, but another xpub; a new label gives the wallet's\n", file.lineNumbers[firstIndex+i])
+					}
 				} else {
 					fmt.Fprintf(os.Stderr, "dilmun: line %d: %v\n", file.lineNumbers[firstIndex+i], result.Err)
 				}

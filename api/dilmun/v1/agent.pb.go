@@ -510,6 +510,7 @@ func (x *ImportKeysRequest) GetInputs() []*ImportInput {
 }
 
 // ImportInput has the fields of a line of `dilmun key import`, which docs/wallets.md describes.
+// In JSON, chain_code and owner are Base64, and private_key is always a string.
 type ImportInput struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Scheme        string                 `protobuf:"bytes,1,opt,name=scheme,proto3" json:"scheme,omitempty"`
@@ -729,7 +730,7 @@ type DelegateRequest struct {
 	KeyId string                 `protobuf:"bytes,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	// 32 bytes of Ed25519, or 33 of compressed P-256.
 	SessionPublicKey []byte `protobuf:"bytes,2,opt,name=session_public_key,json=sessionPublicKey,proto3" json:"session_public_key,omitempty"`
-	// Unix time, at most 30 days ahead.
+	// Unix time, at most 30 days ahead, also by the nodes' clocks.
 	ExpiresAtMs int64 `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// Empty in the first call. Only the signers verify it.
 	OwnerSignature []byte `protobuf:"bytes,4,opt,name=owner_signature,json=ownerSignature,proto3" json:"owner_signature,omitempty"`

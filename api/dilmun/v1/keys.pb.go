@@ -39,7 +39,7 @@ type Authorization struct {
 	// or as r || s, or the JSON of a passkey's assertion response.
 	// For Sign it may be a session certificate, followed by the session key's signature.
 	OwnerSignature []byte `protobuf:"bytes,5,opt,name=owner_signature,json=ownerSignature,proto3" json:"owner_signature,omitempty"`
-	// SetOwner and StartRecovery only: a signature by each added owner, in the same forms and in any order.
+	// SetOwner, StartRecovery and, optionally, CreateKeys with an owner: a signature by each added owner, in the same forms and in any order.
 	NewOwnerSignatures [][]byte `protobuf:"bytes,6,rep,name=new_owner_signatures,json=newOwnerSignatures,proto3" json:"new_owner_signatures,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -235,7 +235,11 @@ type Key struct {
 	// The value that a session certificate must have; empty until the key's sessions first end. No attestation covers it.
 	SessionGeneration []byte `protobuf:"bytes,16,opt,name=session_generation,json=sessionGeneration,proto3" json:"session_generation,omitempty"`
 	// Empty for the namespace "default". No attestation covers it.
-	Namespace     string `protobuf:"bytes,17,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Namespace string `protobuf:"bytes,17,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// Absent unless the key was imported from below a wallet's master key. No attestation covers it.
+	Origin *WalletOrigin `protobuf:"bytes,18,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The agent's ImportKeys only: the key was imported earlier without the origin of this input, so its xpub has depth 0, unlike the wallet's.
+	LacksOrigin   bool `protobuf:"varint,19,opt,name=lacks_origin,json=lacksOrigin,proto3" json:"lacks_origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +393,83 @@ func (x *Key) GetNamespace() string {
 	return ""
 }
 
+func (x *Key) GetOrigin() *WalletOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Key) GetLacksOrigin() bool {
+	if x != nil {
+		return x.LacksOrigin
+	}
+	return false
+}
+
+// WalletOrigin has the fields of an xpub that state its position in a BIP-32 wallet.
+type WalletOrigin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 255.
+	Depth uint32 `protobuf:"varint,1,opt,name=depth,proto3" json:"depth,omitempty"`
+	// The 4 bytes, read as big-endian.
+	ParentFingerprint uint32 `protobuf:"varint,2,opt,name=parent_fingerprint,json=parentFingerprint,proto3" json:"parent_fingerprint,omitempty"`
+	ChildIndex        uint32 `protobuf:"varint,3,opt,name=child_index,json=childIndex,proto3" json:"child_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *WalletOrigin) Reset() {
+	*x = WalletOrigin{}
+	mi := &file_dilmun_v1_keys_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WalletOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WalletOrigin) ProtoMessage() {}
+
+func (x *WalletOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_keys_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WalletOrigin.ProtoReflect.Descriptor instead.
+func (*WalletOrigin) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WalletOrigin) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *WalletOrigin) GetParentFingerprint() uint32 {
+	if x != nil {
+		return x.ParentFingerprint
+	}
+	return 0
+}
+
+func (x *WalletOrigin) GetChildIndex() uint32 {
+	if x != nil {
+		return x.ChildIndex
+	}
+	return 0
+}
+
 // Attestation is a member's signature of the keys in a response or of a rejection, bound to the request.
 type Attestation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -402,7 +483,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[3]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +495,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[3]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +508,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{3}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attestation) GetNode() uint32 {
@@ -473,7 +554,7 @@ type CreateKeysRequest struct {
 	HomeGroup *uint32 `protobuf:"varint,10,opt,name=home_group,json=homeGroup,proto3,oneof" json:"home_group,omitempty"`
 	// The number of groups among which the client chose home_group. It is not signed.
 	KnownGroupCount uint32 `protobuf:"varint,11,opt,name=known_group_count,json=knownGroupCount,proto3" json:"known_group_count,omitempty"`
-	// Names the one key of this scheme for good, for every credential. It needs count 1.
+	// Names the one key of this scheme for good, for every credential of its namespace. It needs count 1.
 	// If the label is unused and the request ID names a key, that key gets the label.
 	Label string `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`
 	// Returns the key with the label, or "key_not_found", and creates none. It needs the role "read", and not "create".
@@ -488,7 +569,7 @@ type CreateKeysRequest struct {
 
 func (x *CreateKeysRequest) Reset() {
 	*x = CreateKeysRequest{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[4]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +581,7 @@ func (x *CreateKeysRequest) String() string {
 func (*CreateKeysRequest) ProtoMessage() {}
 
 func (x *CreateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[4]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +594,7 @@ func (x *CreateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeysRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{4}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateKeysRequest) GetAuthorization() *Authorization {
@@ -622,7 +703,7 @@ func (x *CreateKeysRequest) GetNamespace() string {
 }
 
 // Import is the second step of an import, after ImportService.ReserveImport. With find_only it has only
-// public_key and chain_code, and the lookup gives "conflict" unless those and the first owner match.
+// public_key, chain_code and optionally origin, and the lookup gives "conflict" unless those and the first owner match.
 type Import struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The compressed point, also for BIP-340.
@@ -634,14 +715,16 @@ type Import struct {
 	// The private key minus that of the slot.
 	Tweak []byte `protobuf:"bytes,5,opt,name=tweak,proto3" json:"tweak,omitempty"`
 	// A proof of knowledge of the private key, bound to the request.
-	Proof         []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	// It needs chain_code.
+	Origin        *WalletOrigin `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[5]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +736,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[5]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +749,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{5}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Import) GetPublicKey() []byte {
@@ -711,6 +794,13 @@ func (x *Import) GetProof() []byte {
 	return nil
 }
 
+func (x *Import) GetOrigin() *WalletOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 type CreateKeysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if a direct request with batch_size must go to the members of group.
@@ -724,7 +814,7 @@ type CreateKeysResponse struct {
 
 func (x *CreateKeysResponse) Reset() {
 	*x = CreateKeysResponse{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[6]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +826,7 @@ func (x *CreateKeysResponse) String() string {
 func (*CreateKeysResponse) ProtoMessage() {}
 
 func (x *CreateKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[6]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +839,7 @@ func (x *CreateKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeysResponse.ProtoReflect.Descriptor instead.
 func (*CreateKeysResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{6}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateKeysResponse) GetKeys() []*Key {
@@ -785,7 +875,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[7]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +887,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[7]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +900,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{7}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetKeyRequest) GetAuthorization() *Authorization {
@@ -849,7 +939,7 @@ type GetKeyResponse struct {
 
 func (x *GetKeyResponse) Reset() {
 	*x = GetKeyResponse{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[8]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +951,7 @@ func (x *GetKeyResponse) String() string {
 func (*GetKeyResponse) ProtoMessage() {}
 
 func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[8]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +964,7 @@ func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{8}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetKeyResponse) GetKey() *Key {
@@ -921,7 +1011,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[9]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1023,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[9]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1036,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{9}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListKeysRequest) GetAuthorization() *Authorization {
@@ -995,7 +1085,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[10]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1097,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[10]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1110,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{10}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -1055,7 +1145,7 @@ type SignRequest struct {
 
 func (x *SignRequest) Reset() {
 	*x = SignRequest{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[11]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1157,7 @@ func (x *SignRequest) String() string {
 func (*SignRequest) ProtoMessage() {}
 
 func (x *SignRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[11]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1170,7 @@ func (x *SignRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignRequest.ProtoReflect.Descriptor instead.
 func (*SignRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{11}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SignRequest) GetAuthorization() *Authorization {
@@ -1146,7 +1236,7 @@ type SignResponse struct {
 
 func (x *SignResponse) Reset() {
 	*x = SignResponse{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[12]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1248,7 @@ func (x *SignResponse) String() string {
 func (*SignResponse) ProtoMessage() {}
 
 func (x *SignResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[12]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1261,7 @@ func (x *SignResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignResponse.ProtoReflect.Descriptor instead.
 func (*SignResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{12}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SignResponse) GetSignature() []byte {
@@ -1233,7 +1323,7 @@ type SignBatchRequest struct {
 
 func (x *SignBatchRequest) Reset() {
 	*x = SignBatchRequest{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[13]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1335,7 @@ func (x *SignBatchRequest) String() string {
 func (*SignBatchRequest) ProtoMessage() {}
 
 func (x *SignBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[13]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1348,7 @@ func (x *SignBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignBatchRequest.ProtoReflect.Descriptor instead.
 func (*SignBatchRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{13}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SignBatchRequest) GetRequests() []*SignRequest {
@@ -1278,7 +1368,7 @@ type SignBatchResponse struct {
 
 func (x *SignBatchResponse) Reset() {
 	*x = SignBatchResponse{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[14]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1380,7 @@ func (x *SignBatchResponse) String() string {
 func (*SignBatchResponse) ProtoMessage() {}
 
 func (x *SignBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[14]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1393,7 @@ func (x *SignBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignBatchResponse.ProtoReflect.Descriptor instead.
 func (*SignBatchResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{14}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SignBatchResponse) GetResults() []*SignResult {
@@ -1325,7 +1415,7 @@ type SignResult struct {
 
 func (x *SignResult) Reset() {
 	*x = SignResult{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[15]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1427,7 @@ func (x *SignResult) String() string {
 func (*SignResult) ProtoMessage() {}
 
 func (x *SignResult) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[15]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1440,7 @@ func (x *SignResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignResult.ProtoReflect.Descriptor instead.
 func (*SignResult) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{15}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SignResult) GetResponse() *SignResponse {
@@ -1392,7 +1482,7 @@ type UpdateKeyRequest struct {
 
 func (x *UpdateKeyRequest) Reset() {
 	*x = UpdateKeyRequest{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[16]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1494,7 @@ func (x *UpdateKeyRequest) String() string {
 func (*UpdateKeyRequest) ProtoMessage() {}
 
 func (x *UpdateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[16]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1507,7 @@ func (x *UpdateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateKeyRequest.ProtoReflect.Descriptor instead.
 func (*UpdateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{16}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateKeyRequest) GetAuthorization() *Authorization {
@@ -1472,7 +1562,7 @@ type UpdateKeyResponse struct {
 
 func (x *UpdateKeyResponse) Reset() {
 	*x = UpdateKeyResponse{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[17]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1574,7 @@ func (x *UpdateKeyResponse) String() string {
 func (*UpdateKeyResponse) ProtoMessage() {}
 
 func (x *UpdateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[17]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1587,7 @@ func (x *UpdateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateKeyResponse.ProtoReflect.Descriptor instead.
 func (*UpdateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{17}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateKeyResponse) GetKey() *Key {
@@ -1532,7 +1622,7 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\tR\aoutcome\x128\n" +
 	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12$\n" +
-	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\xa5\x04\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\xf9\x04\n" +
 	"\x03Key\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x16\n" +
 	"\x06scheme\x18\x02 \x01(\tR\x06scheme\x12\x1d\n" +
@@ -1556,7 +1646,14 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\vis_imported\x18\x0f \x01(\bR\n" +
 	"isImported\x12-\n" +
 	"\x12session_generation\x18\x10 \x01(\fR\x11sessionGeneration\x12\x1c\n" +
-	"\tnamespace\x18\x11 \x01(\tR\tnamespace\"f\n" +
+	"\tnamespace\x18\x11 \x01(\tR\tnamespace\x12/\n" +
+	"\x06origin\x18\x12 \x01(\v2\x17.dilmun.v1.WalletOriginR\x06origin\x12!\n" +
+	"\flacks_origin\x18\x13 \x01(\bR\vlacksOrigin\"t\n" +
+	"\fWalletOrigin\x12\x14\n" +
+	"\x05depth\x18\x01 \x01(\rR\x05depth\x12-\n" +
+	"\x12parent_fingerprint\x18\x02 \x01(\rR\x11parentFingerprint\x12\x1f\n" +
+	"\vchild_index\x18\x03 \x01(\rR\n" +
+	"childIndex\"f\n" +
 	"\vAttestation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x1c\n" +
@@ -1583,7 +1680,7 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\bimported\x18\x16 \x01(\v2\x11.dilmun.v1.ImportR\bimported\x12\x1c\n" +
 	"\tnamespace\x18\x17 \x01(\tR\tnamespaceB\b\n" +
 	"\x06_groupB\r\n" +
-	"\v_home_group\"\x9c\x01\n" +
+	"\v_home_group\"\xcd\x01\n" +
 	"\x06Import\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1d\n" +
@@ -1592,7 +1689,8 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05tweak\x18\x05 \x01(\fR\x05tweak\x12\x14\n" +
-	"\x05proof\x18\x06 \x01(\fR\x05proof\"\x88\x01\n" +
+	"\x05proof\x18\x06 \x01(\fR\x05proof\x12/\n" +
+	"\x06origin\x18\a \x01(\v2\x17.dilmun.v1.WalletOriginR\x06origin\"\x88\x01\n" +
 	"\x12CreateKeysResponse\x12\"\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0e.dilmun.v1.KeyR\x04keys\x128\n" +
 	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12\x14\n" +
@@ -1689,81 +1787,84 @@ func file_dilmun_v1_keys_proto_rawDescGZIP() []byte {
 	return file_dilmun_v1_keys_proto_rawDescData
 }
 
-var file_dilmun_v1_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_dilmun_v1_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_dilmun_v1_keys_proto_goTypes = []any{
 	(*Authorization)(nil),      // 0: dilmun.v1.Authorization
 	(*ErrorDetail)(nil),        // 1: dilmun.v1.ErrorDetail
 	(*Key)(nil),                // 2: dilmun.v1.Key
-	(*Attestation)(nil),        // 3: dilmun.v1.Attestation
-	(*CreateKeysRequest)(nil),  // 4: dilmun.v1.CreateKeysRequest
-	(*Import)(nil),             // 5: dilmun.v1.Import
-	(*CreateKeysResponse)(nil), // 6: dilmun.v1.CreateKeysResponse
-	(*GetKeyRequest)(nil),      // 7: dilmun.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),     // 8: dilmun.v1.GetKeyResponse
-	(*ListKeysRequest)(nil),    // 9: dilmun.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),   // 10: dilmun.v1.ListKeysResponse
-	(*SignRequest)(nil),        // 11: dilmun.v1.SignRequest
-	(*SignResponse)(nil),       // 12: dilmun.v1.SignResponse
-	(*SignBatchRequest)(nil),   // 13: dilmun.v1.SignBatchRequest
-	(*SignBatchResponse)(nil),  // 14: dilmun.v1.SignBatchResponse
-	(*SignResult)(nil),         // 15: dilmun.v1.SignResult
-	(*UpdateKeyRequest)(nil),   // 16: dilmun.v1.UpdateKeyRequest
-	(*UpdateKeyResponse)(nil),  // 17: dilmun.v1.UpdateKeyResponse
-	nil,                        // 18: dilmun.v1.GetKeyResponse.AddressesEntry
+	(*WalletOrigin)(nil),       // 3: dilmun.v1.WalletOrigin
+	(*Attestation)(nil),        // 4: dilmun.v1.Attestation
+	(*CreateKeysRequest)(nil),  // 5: dilmun.v1.CreateKeysRequest
+	(*Import)(nil),             // 6: dilmun.v1.Import
+	(*CreateKeysResponse)(nil), // 7: dilmun.v1.CreateKeysResponse
+	(*GetKeyRequest)(nil),      // 8: dilmun.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),     // 9: dilmun.v1.GetKeyResponse
+	(*ListKeysRequest)(nil),    // 10: dilmun.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),   // 11: dilmun.v1.ListKeysResponse
+	(*SignRequest)(nil),        // 12: dilmun.v1.SignRequest
+	(*SignResponse)(nil),       // 13: dilmun.v1.SignResponse
+	(*SignBatchRequest)(nil),   // 14: dilmun.v1.SignBatchRequest
+	(*SignBatchResponse)(nil),  // 15: dilmun.v1.SignBatchResponse
+	(*SignResult)(nil),         // 16: dilmun.v1.SignResult
+	(*UpdateKeyRequest)(nil),   // 17: dilmun.v1.UpdateKeyRequest
+	(*UpdateKeyResponse)(nil),  // 18: dilmun.v1.UpdateKeyResponse
+	nil,                        // 19: dilmun.v1.GetKeyResponse.AddressesEntry
 }
 var file_dilmun_v1_keys_proto_depIdxs = []int32{
-	3,  // 0: dilmun.v1.ErrorDetail.attestation:type_name -> dilmun.v1.Attestation
-	0,  // 1: dilmun.v1.CreateKeysRequest.authorization:type_name -> dilmun.v1.Authorization
-	5,  // 2: dilmun.v1.CreateKeysRequest.imported:type_name -> dilmun.v1.Import
-	2,  // 3: dilmun.v1.CreateKeysResponse.keys:type_name -> dilmun.v1.Key
-	3,  // 4: dilmun.v1.CreateKeysResponse.attestation:type_name -> dilmun.v1.Attestation
-	0,  // 5: dilmun.v1.GetKeyRequest.authorization:type_name -> dilmun.v1.Authorization
-	2,  // 6: dilmun.v1.GetKeyResponse.key:type_name -> dilmun.v1.Key
-	3,  // 7: dilmun.v1.GetKeyResponse.attestation:type_name -> dilmun.v1.Attestation
-	18, // 8: dilmun.v1.GetKeyResponse.addresses:type_name -> dilmun.v1.GetKeyResponse.AddressesEntry
-	0,  // 9: dilmun.v1.ListKeysRequest.authorization:type_name -> dilmun.v1.Authorization
-	2,  // 10: dilmun.v1.ListKeysResponse.keys:type_name -> dilmun.v1.Key
-	0,  // 11: dilmun.v1.SignRequest.authorization:type_name -> dilmun.v1.Authorization
-	11, // 12: dilmun.v1.SignBatchRequest.requests:type_name -> dilmun.v1.SignRequest
-	15, // 13: dilmun.v1.SignBatchResponse.results:type_name -> dilmun.v1.SignResult
-	12, // 14: dilmun.v1.SignResult.response:type_name -> dilmun.v1.SignResponse
-	1,  // 15: dilmun.v1.SignResult.error:type_name -> dilmun.v1.ErrorDetail
-	0,  // 16: dilmun.v1.UpdateKeyRequest.authorization:type_name -> dilmun.v1.Authorization
-	2,  // 17: dilmun.v1.UpdateKeyResponse.key:type_name -> dilmun.v1.Key
-	3,  // 18: dilmun.v1.UpdateKeyResponse.attestation:type_name -> dilmun.v1.Attestation
-	4,  // 19: dilmun.v1.KeyService.CreateKeys:input_type -> dilmun.v1.CreateKeysRequest
-	7,  // 20: dilmun.v1.KeyService.GetKey:input_type -> dilmun.v1.GetKeyRequest
-	9,  // 21: dilmun.v1.KeyService.ListKeys:input_type -> dilmun.v1.ListKeysRequest
-	11, // 22: dilmun.v1.KeyService.Sign:input_type -> dilmun.v1.SignRequest
-	13, // 23: dilmun.v1.KeyService.SignBatch:input_type -> dilmun.v1.SignBatchRequest
-	16, // 24: dilmun.v1.KeyService.RefreshKey:input_type -> dilmun.v1.UpdateKeyRequest
-	16, // 25: dilmun.v1.KeyService.DisableKey:input_type -> dilmun.v1.UpdateKeyRequest
-	16, // 26: dilmun.v1.KeyService.EnableKey:input_type -> dilmun.v1.UpdateKeyRequest
-	16, // 27: dilmun.v1.KeyService.ScheduleDeletion:input_type -> dilmun.v1.UpdateKeyRequest
-	16, // 28: dilmun.v1.KeyService.CancelDeletion:input_type -> dilmun.v1.UpdateKeyRequest
-	16, // 29: dilmun.v1.KeyService.SetOwner:input_type -> dilmun.v1.UpdateKeyRequest
-	16, // 30: dilmun.v1.KeyService.StartRecovery:input_type -> dilmun.v1.UpdateKeyRequest
-	16, // 31: dilmun.v1.KeyService.CancelRecovery:input_type -> dilmun.v1.UpdateKeyRequest
-	16, // 32: dilmun.v1.KeyService.RevokeSessions:input_type -> dilmun.v1.UpdateKeyRequest
-	6,  // 33: dilmun.v1.KeyService.CreateKeys:output_type -> dilmun.v1.CreateKeysResponse
-	8,  // 34: dilmun.v1.KeyService.GetKey:output_type -> dilmun.v1.GetKeyResponse
-	10, // 35: dilmun.v1.KeyService.ListKeys:output_type -> dilmun.v1.ListKeysResponse
-	12, // 36: dilmun.v1.KeyService.Sign:output_type -> dilmun.v1.SignResponse
-	14, // 37: dilmun.v1.KeyService.SignBatch:output_type -> dilmun.v1.SignBatchResponse
-	17, // 38: dilmun.v1.KeyService.RefreshKey:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 39: dilmun.v1.KeyService.DisableKey:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 40: dilmun.v1.KeyService.EnableKey:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 41: dilmun.v1.KeyService.ScheduleDeletion:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 42: dilmun.v1.KeyService.CancelDeletion:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 43: dilmun.v1.KeyService.SetOwner:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 44: dilmun.v1.KeyService.StartRecovery:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 45: dilmun.v1.KeyService.CancelRecovery:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 46: dilmun.v1.KeyService.RevokeSessions:output_type -> dilmun.v1.UpdateKeyResponse
-	33, // [33:47] is the sub-list for method output_type
-	19, // [19:33] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 0: dilmun.v1.ErrorDetail.attestation:type_name -> dilmun.v1.Attestation
+	3,  // 1: dilmun.v1.Key.origin:type_name -> dilmun.v1.WalletOrigin
+	0,  // 2: dilmun.v1.CreateKeysRequest.authorization:type_name -> dilmun.v1.Authorization
+	6,  // 3: dilmun.v1.CreateKeysRequest.imported:type_name -> dilmun.v1.Import
+	3,  // 4: dilmun.v1.Import.origin:type_name -> dilmun.v1.WalletOrigin
+	2,  // 5: dilmun.v1.CreateKeysResponse.keys:type_name -> dilmun.v1.Key
+	4,  // 6: dilmun.v1.CreateKeysResponse.attestation:type_name -> dilmun.v1.Attestation
+	0,  // 7: dilmun.v1.GetKeyRequest.authorization:type_name -> dilmun.v1.Authorization
+	2,  // 8: dilmun.v1.GetKeyResponse.key:type_name -> dilmun.v1.Key
+	4,  // 9: dilmun.v1.GetKeyResponse.attestation:type_name -> dilmun.v1.Attestation
+	19, // 10: dilmun.v1.GetKeyResponse.addresses:type_name -> dilmun.v1.GetKeyResponse.AddressesEntry
+	0,  // 11: dilmun.v1.ListKeysRequest.authorization:type_name -> dilmun.v1.Authorization
+	2,  // 12: dilmun.v1.ListKeysResponse.keys:type_name -> dilmun.v1.Key
+	0,  // 13: dilmun.v1.SignRequest.authorization:type_name -> dilmun.v1.Authorization
+	12, // 14: dilmun.v1.SignBatchRequest.requests:type_name -> dilmun.v1.SignRequest
+	16, // 15: dilmun.v1.SignBatchResponse.results:type_name -> dilmun.v1.SignResult
+	13, // 16: dilmun.v1.SignResult.response:type_name -> dilmun.v1.SignResponse
+	1,  // 17: dilmun.v1.SignResult.error:type_name -> dilmun.v1.ErrorDetail
+	0,  // 18: dilmun.v1.UpdateKeyRequest.authorization:type_name -> dilmun.v1.Authorization
+	2,  // 19: dilmun.v1.UpdateKeyResponse.key:type_name -> dilmun.v1.Key
+	4,  // 20: dilmun.v1.UpdateKeyResponse.attestation:type_name -> dilmun.v1.Attestation
+	5,  // 21: dilmun.v1.KeyService.CreateKeys:input_type -> dilmun.v1.CreateKeysRequest
+	8,  // 22: dilmun.v1.KeyService.GetKey:input_type -> dilmun.v1.GetKeyRequest
+	10, // 23: dilmun.v1.KeyService.ListKeys:input_type -> dilmun.v1.ListKeysRequest
+	12, // 24: dilmun.v1.KeyService.Sign:input_type -> dilmun.v1.SignRequest
+	14, // 25: dilmun.v1.KeyService.SignBatch:input_type -> dilmun.v1.SignBatchRequest
+	17, // 26: dilmun.v1.KeyService.RefreshKey:input_type -> dilmun.v1.UpdateKeyRequest
+	17, // 27: dilmun.v1.KeyService.DisableKey:input_type -> dilmun.v1.UpdateKeyRequest
+	17, // 28: dilmun.v1.KeyService.EnableKey:input_type -> dilmun.v1.UpdateKeyRequest
+	17, // 29: dilmun.v1.KeyService.ScheduleDeletion:input_type -> dilmun.v1.UpdateKeyRequest
+	17, // 30: dilmun.v1.KeyService.CancelDeletion:input_type -> dilmun.v1.UpdateKeyRequest
+	17, // 31: dilmun.v1.KeyService.SetOwner:input_type -> dilmun.v1.UpdateKeyRequest
+	17, // 32: dilmun.v1.KeyService.StartRecovery:input_type -> dilmun.v1.UpdateKeyRequest
+	17, // 33: dilmun.v1.KeyService.CancelRecovery:input_type -> dilmun.v1.UpdateKeyRequest
+	17, // 34: dilmun.v1.KeyService.RevokeSessions:input_type -> dilmun.v1.UpdateKeyRequest
+	7,  // 35: dilmun.v1.KeyService.CreateKeys:output_type -> dilmun.v1.CreateKeysResponse
+	9,  // 36: dilmun.v1.KeyService.GetKey:output_type -> dilmun.v1.GetKeyResponse
+	11, // 37: dilmun.v1.KeyService.ListKeys:output_type -> dilmun.v1.ListKeysResponse
+	13, // 38: dilmun.v1.KeyService.Sign:output_type -> dilmun.v1.SignResponse
+	15, // 39: dilmun.v1.KeyService.SignBatch:output_type -> dilmun.v1.SignBatchResponse
+	18, // 40: dilmun.v1.KeyService.RefreshKey:output_type -> dilmun.v1.UpdateKeyResponse
+	18, // 41: dilmun.v1.KeyService.DisableKey:output_type -> dilmun.v1.UpdateKeyResponse
+	18, // 42: dilmun.v1.KeyService.EnableKey:output_type -> dilmun.v1.UpdateKeyResponse
+	18, // 43: dilmun.v1.KeyService.ScheduleDeletion:output_type -> dilmun.v1.UpdateKeyResponse
+	18, // 44: dilmun.v1.KeyService.CancelDeletion:output_type -> dilmun.v1.UpdateKeyResponse
+	18, // 45: dilmun.v1.KeyService.SetOwner:output_type -> dilmun.v1.UpdateKeyResponse
+	18, // 46: dilmun.v1.KeyService.StartRecovery:output_type -> dilmun.v1.UpdateKeyResponse
+	18, // 47: dilmun.v1.KeyService.CancelRecovery:output_type -> dilmun.v1.UpdateKeyResponse
+	18, // 48: dilmun.v1.KeyService.RevokeSessions:output_type -> dilmun.v1.UpdateKeyResponse
+	35, // [35:49] is the sub-list for method output_type
+	21, // [21:35] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_keys_proto_init() }
@@ -1771,14 +1872,14 @@ func file_dilmun_v1_keys_proto_init() {
 	if File_dilmun_v1_keys_proto != nil {
 		return
 	}
-	file_dilmun_v1_keys_proto_msgTypes[4].OneofWrappers = []any{}
+	file_dilmun_v1_keys_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dilmun_v1_keys_proto_rawDesc), len(file_dilmun_v1_keys_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,7 @@
 package apiwire
 
 import (
+	"fmt"
 	"maps"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
@@ -8,14 +9,27 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/walletkey"
 )
 
+// DecodeRoot is DecodePublicKey, and also returns the fields from which children and xpubs derive.
+func DecodeRoot(key *dilmunv1.Key) (keyid.ID, walletkey.Root, error) {
+	id, publicKey, err := DecodePublicKey(key)
+	if err != nil {
+		return id, walletkey.Root{}, err
+	}
+	origin, err := DecodeOrigin(key.GetOrigin())
+	if err != nil {
+		// The code of err would blame the request.
+		return id, walletkey.Root{}, fmt.Errorf("the record of key %v has the invalid depth %d", id, key.GetOrigin().GetDepth())
+	}
+	return id, walletkey.Root{Scheme: id.Scheme, PublicKey: publicKey, ChainCode: key.GetChainCode(), Origin: origin}, nil
+}
+
 // AddAddresses sets the addresses and the xpub of the key in response, unless it is deleted.
 func AddAddresses(response *dilmunv1.GetKeyResponse, bitcoinPrefix string) error {
 	options := walletkey.AddressOptions{BitcoinPrefix: bitcoinPrefix}
-	id, publicKey, err := DecodePublicKey(response.GetKey())
+	_, root, err := DecodeRoot(response.GetKey())
 	if err != nil || response.GetKey().GetState() == StateDeleted {
 		return err
 	}
-	root := walletkey.Root{Scheme: id.Scheme, PublicKey: publicKey, ChainCode: response.GetKey().GetChainCode()}
 	addresses, err := root.DeriveAddresses(options)
 	if err != nil {
 		return err

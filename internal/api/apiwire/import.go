@@ -2,6 +2,7 @@ package apiwire
 
 import (
 	"context"
+	"encoding/base64"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
@@ -10,8 +11,19 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/importshare"
 )
 
-// MaxImportCount bounds the creations of one CreateImports request, so that its body stays within a node's limit.
-const MaxImportCount = 64
+const (
+	// MaxRequestSize is a node's limit for the body of a request. It allows for the longest message in Base64.
+	MaxRequestSize = 2 * auth.MaxMessageSize
+	// MaxImportCount bounds the creations of one CreateImports request.
+	MaxImportCount = 64
+	// maxImportJSONSize bounds a creation in JSON, without the value of its owner.
+	maxImportJSONSize = 1536
+)
+
+// CountImportsPerCall returns how many creations with owners of ownerSize bytes fit into a CreateImports request, in every protocol.
+func CountImportsPerCall(ownerSize int) int {
+	return min(MaxImportCount, MaxRequestSize/(maxImportJSONSize+base64.StdEncoding.EncodedLen(ownerSize)))
+}
 
 // DigestImportResults returns what a member signs to attest one result for each of requests, and DigestUnattested of their keys.
 func DigestImportResults(clusterID string, requests []*auth.Request, results []*dilmunv1.CreateImportResult) (attested, unattested [32]byte) {

@@ -65,7 +65,8 @@ func DigestKeys(statement []byte, keys []*dilmunv1.Key) [32]byte {
 func DigestUnattested(keys []*dilmunv1.Key) [32]byte {
 	rows := make([][]any, len(keys))
 	for i, key := range keys {
-		rows[i] = []any{key.GetIsImported(), key.GetSessionGeneration(), key.GetNamespace()}
+		origin := key.GetOrigin()
+		rows[i] = []any{key.GetIsImported(), key.GetSessionGeneration(), key.GetNamespace(), origin.GetDepth(), origin.GetParentFingerprint(), origin.GetChildIndex()}
 	}
 	return codec.ComputeDigest("unattested-fields", rows)
 }

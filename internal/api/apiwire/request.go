@@ -10,6 +10,7 @@ import (
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -63,7 +64,11 @@ func DecodeUnsignedRequest(operation auth.Operation, message AuthorizedMessage) 
 		request.Label, request.FindOnly, request.Namespace = m.Label, m.FindOnly, m.Namespace
 		request.HasGroup, request.KnownGroupCount = m.Group != nil, uint16(min(m.KnownGroupCount, math.MaxUint16))
 		if i := m.Imported; i != nil {
-			request.Import = &auth.Import{PublicKey: i.PublicKey, ChainCode: i.ChainCode, Shard: i.Shard, Slot: i.Slot, Tweak: i.Tweak, Proof: i.Proof}
+			origin, err := DecodeOrigin(i.Origin)
+			if err != nil {
+				return nil, err
+			}
+			request.Import = &auth.Import{PublicKey: i.PublicKey, ChainCode: i.ChainCode, Shard: i.Shard, Slot: i.Slot, Tweak: i.Tweak, Proof: i.Proof, Origin: auth.ImportOrigin(origin)}
 			request.HasGroup = request.HasGroup || !m.FindOnly
 		}
 		if homeGroup = m.GetHomeGroup(); m.HomeGroup != nil {
@@ -140,7 +145,7 @@ func EncodeCreateKeys(r *auth.Request) *dilmunv1.CreateKeysRequest {
 		message.Group = new(uint32(r.Group))
 	}
 	if i := r.Import; i != nil {
-		message.Imported = &dilmunv1.Import{PublicKey: i.PublicKey, ChainCode: i.ChainCode, Shard: i.Shard, Slot: i.Slot, Tweak: i.Tweak, Proof: i.Proof}
+		message.Imported = &dilmunv1.Import{PublicKey: i.PublicKey, ChainCode: i.ChainCode, Shard: i.Shard, Slot: i.Slot, Tweak: i.Tweak, Proof: i.Proof, Origin: EncodeOrigin(bip32.Origin(i.Origin))}
 	}
 	if r.HomeGroup != nil {
 		message.HomeGroup = new(uint32(*r.HomeGroup))

@@ -31,7 +31,7 @@ func EncodeKeys(keys ...keyring.Key) []*dilmunv1.Key {
 		}
 		if scheme != keyid.Ed25519 {
 			chainCode := key.GetChainCode()
-			messages[i].ChainCode = chainCode[:]
+			messages[i].ChainCode, messages[i].Origin = chainCode[:], apiwire.EncodeOrigin(key.Origin)
 		}
 	}
 	return messages

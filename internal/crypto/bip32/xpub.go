@@ -28,6 +28,11 @@ type Origin struct {
 	ChildIndex        uint32  `cbor:"3,keyasint,omitzero"`
 }
 
+// NewOrigin takes the fingerprint as a big-endian number.
+func NewOrigin(depth uint8, parentFingerprint, childIndex uint32) Origin {
+	return Origin{Depth: depth, ParentFingerprint: [4]byte(binary.BigEndian.AppendUint32(nil, parentFingerprint)), ChildIndex: childIndex}
+}
+
 // FormatXpub returns the serialization of k.
 func (k ExtendedKey) FormatXpub(version Version) string {
 	data := binary.BigEndian.AppendUint32(nil, uint32(version))

@@ -24,6 +24,8 @@ type Root struct {
 	PublicKey []byte
 	// ChainCode is needed for a path and for the xpub.
 	ChainCode []byte
+	// Origin changes only the xpub.
+	Origin bip32.Origin
 }
 
 // Derivation selects a BIP-32 child, and then its BIP-341 output key.
@@ -39,6 +41,7 @@ func (r Root) deriveChild(path []uint32) (bip32.ExtendedKey, error) {
 	}
 	key, err := bip32.NewRoot(r.PublicKey, [sha256.Size]byte(r.ChainCode))
 	if err == nil {
+		key.Depth, key.ParentFingerprint, key.ChildIndex = r.Origin.Depth, r.Origin.ParentFingerprint, r.Origin.ChildIndex
 		key, _, err = key.Derive(path)
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package walletsecret
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha512"
 	"encoding/binary"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/btcsuite/btcd/btcutil/v2/hdkeychain"
 	"github.com/btcsuite/btcd/chaincfg/v2"
@@ -20,6 +22,13 @@ import (
 )
 
 var errSecondChainCode = errors.New("chain_code is set, but a mnemonic or an xprv has its own")
+
+// privateVersions are those of extended private keys in BIP-32 and SLIP-0132, and that of Dogecoin.
+var privateVersions = []uint32{
+	0x0488ade4, 0x049d7878, 0x04b2430c, 0x0295b005, 0x02aa7a99, // xprv, yprv, zprv, Yprv, Zprv
+	0x04358394, 0x044a4e28, 0x045f18bc, 0x024285b5, 0x02575048, // tprv, uprv, vprv, Uprv, Vprv
+	0x019d9cfe, 0x01b26792, 0x0436ef7d, 0x02fac398, // Ltpv, Mtpv, ttpv, dgpv
+}
 
 // parsePath accepts hardened indexes, unlike bip32.ParsePath. "" and "m" are the empty path.
 func parsePath(text string) (path []uint32, err error) {
@@ -52,7 +61,41 @@ func parseExtendedKey(text string, export Export) (*Secret, error) {
 	case !key.IsPrivate():
 		return nil, errors.New("private_key is an extended public key, expected an xprv")
 	}
+	defer key.Zero()
+	switch {
+	case !slices.Contains(privateVersions, binary.BigEndian.Uint32(key.Version())):
+		return nil, errors.New("private_key has the size of an xprv, but not the version of one; expected a prefix such as xprv, yprv, zprv or tprv")
+	case key.Depth() == 0 && (key.ParentFingerprint() != 0 || key.ChildIndex() != 0):
+		return nil, errors.New("private_key has depth 0, but a parent fingerprint or a child index, which BIP-32 forbids; export it again")
+	}
 	return deriveSecp256k1(key, export)
+}
+
+// checkPathStart refuses a path that may start at the master key, unless the key is one. Wallets export an
+// account's xprv beside such a path, also without the m, and appending it would give a key that holds no funds.
+func checkPathStart(depth int, text string, path []uint32) error {
+	if depth == 0 || len(path) == 0 {
+		return nil
+	}
+	if strings.HasPrefix(strings.ToLower(strings.TrimSpace(text)), "m") || path[0] >= bip32.FirstHardenedIndex && len(path) >= depth {
+		return fmt.Errorf("path starts like one from the master key, but the xprv has depth %d; omit path to import the xprv itself, "+
+			"give a relative path such as 0/5, or import the master key with the whole path", depth)
+	}
+	return nil
+}
+
+// normalizePassphrase returns the form NFKD, which BIP-39 prescribes. Any passphrase gives a valid key, so no later check finds a changed one.
+func normalizePassphrase(passphrase string) (string, error) {
+	const graphemeJoiner = "\u034f"
+	normalized := norm.NFKD.String(passphrase)
+	switch {
+	case strings.ContainsRune(passphrase, utf8.RuneError):
+		return "", errors.New("passphrase is not UTF-8, or has the replacement character U+FFFD; check the encoding of its source")
+	// Package norm produces the Stream-Safe Text Format, which inserts the joiner after 30 non-starters.
+	case strings.Count(normalized, graphemeJoiner) != strings.Count(passphrase, graphemeJoiner):
+		return "", errors.New("passphrase has more than 30 consecutive combining characters, which wallets normalize differently; import the wallet's xprv or private key")
+	}
+	return normalized, nil
 }
 
 // deriveSecp256k1 erases key.
@@ -62,7 +105,7 @@ func deriveSecp256k1(key *hdkeychain.ExtendedKey, export Export) (*Secret, error
 		return nil, errSecondChainCode
 	}
 	path, err := parsePath(export.Path)
-	if err != nil {
+	if err := cmp.Or(err, checkPathStart(int(key.Depth()), export.Path, path)); err != nil {
 		return nil, err
 	}
 	for position, index := range path {
@@ -79,7 +122,7 @@ func deriveSecp256k1(key *hdkeychain.ExtendedKey, export Export) (*Secret, error
 	if chainCode := key.ChainCode(); [ChainCodeSize]byte(chainCode) != [ChainCodeSize]byte{} {
 		encoding := privateKey.Key.Bytes()
 		defer clear(encoding[:])
-		return newSecp256k1Secret(encoding[:], chainCode)
+		return newSecp256k1Secret(encoding[:], chainCode, bip32.NewOrigin(key.Depth(), key.ParentFingerprint(), key.ChildIndex()))
 	}
 	return nil, errors.New("the chain code of the xprv is 0")
 }
@@ -98,7 +141,11 @@ func parseMnemonic(text string, export Export) (*Secret, error) {
 	if export.Path == "" {
 		return nil, errors.New("a mnemonic needs the path that its wallet uses, such as m/44'/60'/0'/0/0 for Ethereum, m/84'/0'/0' for a Bitcoin account or m/44'/501'/0'/0' for Solana")
 	}
-	seed, err := bip39.NewSeedWithErrorChecking(mnemonic, norm.NFKD.String(export.Passphrase))
+	passphrase, err := normalizePassphrase(export.Passphrase)
+	if err != nil {
+		return nil, err
+	}
+	seed, err := bip39.NewSeedWithErrorChecking(mnemonic, passphrase)
 	if err != nil {
 		return nil, errors.New("the mnemonic has a wrong checksum; check its words and their order")
 	}

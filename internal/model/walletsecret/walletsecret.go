@@ -12,11 +12,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 
 	"github.com/btcsuite/btcd/address/v2/base58"
 
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
@@ -48,6 +50,8 @@ type Secret struct {
 	PublicKey []byte
 	// ChainCode is empty if the export has none.
 	ChainCode []byte
+	// Origin is zero unless the key is below the master key of a mnemonic or an xprv.
+	Origin bip32.Origin
 }
 
 // Parse returns the key that export describes. It refuses a field that would have no effect.
@@ -105,26 +109,32 @@ func parseSecp256k1(text string, chainCode []byte) (*Secret, error) {
 		return nil, err
 	}
 	defer clear(encoding)
-	return newSecp256k1Secret(encoding, chainCode)
+	return newSecp256k1Secret(encoding, chainCode, bip32.Origin{})
 }
 
-// decodeWIF accepts the version byte of any network, with or without the flag of a compressed public key.
+// wifVersions are those of Bitcoin, its test networks, Litecoin, Dogecoin, its test network, and Dash.
+// Other Base58Check text of that size may be public, such as a compressed point, whose import would give a key that anybody can compute.
+var wifVersions = []byte{0x80, 0xef, 0xb0, 0x9e, 0xf1, 0xcc}
+
+// decodeWIF accepts a key with or without the flag of a compressed public key.
 func decodeWIF(text string) ([]byte, error) {
 	const compressionFlag = 1
-	payload, _, err := base58.CheckDecode(text)
+	payload, version, err := base58.CheckDecode(text)
 	switch size := len(base58.Decode(text)) - 1 - checksumSize; {
 	case size != curve.ScalarSize && size != curve.ScalarSize+1:
 		return nil, errors.New("private_key is none of hex, WIF, xprv and mnemonic, which are the forms of a secp256k1 key; check the scheme")
 	case err != nil:
 		return nil, errors.New("private_key has the size of WIF, but a wrong checksum; check it for a typing error")
+	case !slices.Contains(wifVersions, version):
+		return nil, errors.New("private_key has the size of WIF, but not the version byte of Bitcoin, Litecoin, Dogecoin or Dash; check that it is a private key, and give it in hex")
 	case len(payload) > curve.ScalarSize && payload[curve.ScalarSize] != compressionFlag:
 		return nil, errors.New("private_key has the size of WIF, but an invalid compression flag")
 	}
 	return payload[:curve.ScalarSize], nil
 }
 
-func newSecp256k1Secret(encoding, chainCode []byte) (*Secret, error) {
-	secret := &Secret{ChainCode: bytes.Clone(chainCode)}
+func newSecp256k1Secret(encoding, chainCode []byte, origin bip32.Origin) (*Secret, error) {
+	secret := &Secret{ChainCode: bytes.Clone(chainCode), Origin: origin}
 	if len(encoding) != curve.ScalarSize {
 		return nil, fmt.Errorf("private_key has %d bytes, expected %d for a secp256k1 key", len(encoding), curve.ScalarSize)
 	}

@@ -19,15 +19,13 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
-	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/server/apihandler"
 	"github.com/dilmun-keyvault/dilmun/internal/server/placement"
 )
 
 const (
-	// maxRequestSize allows for base64 in JSON.
-	maxRequestSize = 2 * auth.MaxMessageSize
+	maxRequestSize = apiwire.MaxRequestSize
 	// maxRequestMemory bounds the pending requests, and likewise the running ones.
 	maxRequestMemory = 8192 * apihandler.SlotSize
 	// maxPushMemory admits one PushTopology of the largest size beside smaller ones.

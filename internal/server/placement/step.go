@@ -203,7 +203,7 @@ func (s *Service) fetchDecision(ctx context.Context, request *auth.Request, rout
 				return vote, err
 			}
 		}
-		vote.Digest = s.digestDecision(request, route, vote.Answer)
+		vote.Digest, vote.Unattested = s.digestDecision(request, route, vote.Answer), apiwire.DigestUnattested(vote.Answer.keys)
 		return vote, err
 	}
 	result, signatures, err := routing.FetchAttested(ctx, s.config.Router, routing.Call[routing.Vote[*decision]]{Group: route.Group, IsSheddable: route.IsRoot(), NeedsOtherGroups: route.Step > 0 && !request.StepOptions.IsQuery, Send: send})

@@ -3,6 +3,7 @@ import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { HDKey } from "@scure/bip32";
 import { type BitcoinPrefix, getBip32Versions } from "./address.js";
 import { checkArgument, checkRange } from "./errors.js";
+import type { WalletOrigin } from "./generated/dilmun/v1/keys_pb.js";
 import type { Scheme } from "./key-id.js";
 
 const MAX_PATH_LENGTH = 16;
@@ -24,6 +25,8 @@ export interface RootKey {
   scheme: Scheme;
   compressedPublicKey: Uint8Array;
   chainCode: Uint8Array;
+  /** Changes only the xpub. */
+  origin?: WalletOrigin;
 }
 
 export function validateDerivation(scheme: Scheme, { path = [], taproot = false, merkleRoot }: Derivation): void {
@@ -57,6 +60,9 @@ export function deriveChild(root: RootKey, path: readonly number[], prefix?: Bit
   const master = new HDKey({
     publicKey: root.compressedPublicKey,
     chainCode: root.chainCode,
+    depth: root.origin?.depth,
+    parentFingerprint: root.origin?.parentFingerprint,
+    index: root.origin?.childIndex,
     versions: getBip32Versions(prefix),
   });
   return path.reduce((parent, index) => parent.deriveChild(index), master);

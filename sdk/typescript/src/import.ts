@@ -28,12 +28,12 @@ export interface ImportInput {
    * The key's bytes or their hex, which for Ed25519 are the seed or a keypair, or a BIP-39 mnemonic in English.
    * For secp256k1 it may also be WIF or an xprv, and for Ed25519 a Solana keypair in Base58 or as a JSON array.
    */
-  privateKey: string | Uint8Array | readonly number[];
+  privateKey: string | Uint8Array | ArrayBuffer | readonly number[];
   /** Names the key as in createKey, and makes a repetition safe. */
   label: string;
   /** As in createKey. */
   namespace?: string;
-  /** Selects the key of a mnemonic, which requires it, or of an xprv: "m/44'/60'/0'/0/0". */
+  /** Selects the key of a mnemonic, which requires it, or of an xprv: "m/44'/60'/0'/0/0", or "0/5" below an account. */
   path?: string;
   /** That of a mnemonic, if it has one. */
   passphrase?: string;
@@ -50,9 +50,14 @@ function readSecretString(name: string, value: unknown): string {
   return value;
 }
 
-function formatPrivateKey(value: unknown): string {
-  if (Array.isArray(value)) return JSON.stringify(value);
-  if (types.isUint8Array(value)) return hex.encode(readBytes("privateKey", value));
+function formatPrivateKey(value: unknown, scheme: Scheme | undefined): string {
+  if (Array.isArray(value)) {
+    const isByte = (element: unknown) => typeof element === "number" && element === (element & 0xff);
+    checkArgument(Array.from(value).every(isByte), "privateKey is an array, but not one of integers from 0 to 255");
+    // An Ed25519 array must be a whole keypair, because one of 32 numbers may be its public half.
+    return scheme === "ed25519" ? JSON.stringify(value) : hex.encode(Uint8Array.from(value));
+  }
+  if (types.isUint8Array(value) || types.isAnyArrayBuffer(value)) return hex.encode(readBytes("privateKey", value));
   return readSecretString("privateKey", value);
 }
 
@@ -67,7 +72,7 @@ function readImportInput(input: ImportInput) {
   const { privateKey, chainCode, owner } = fields;
   return {
     ...fields,
-    privateKey: formatPrivateKey(privateKey),
+    privateKey: formatPrivateKey(privateKey, fields.scheme),
     chainCode: chainCode === undefined ? undefined : readBytes("chainCode", chainCode),
     owner: owner === undefined ? undefined : readBytes("owner", owner),
   };

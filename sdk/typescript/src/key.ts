@@ -35,6 +35,8 @@ export class Key {
   readonly namespace: string | undefined;
   /** Whether the key comes from importKeys, and so has existed whole. */
   readonly isImported: boolean;
+  /** After importKeys: the key was imported earlier with depth 0, so it has the wallet's addresses, but another xpub. */
+  readonly lacksOrigin: boolean;
   /** After refreshKey: the nodes that took no part with new keys, so that an earlier copy of them still gives their shares. */
   readonly unhealedNodes: number[];
   /** Those of unhealedNodes that are not down or refused, such as one whose disk has stalled. */
@@ -60,6 +62,7 @@ export class Key {
     this.ownerType = getOwnerType(message.owner);
     this.namespace = message.namespace || undefined;
     this.isImported = message.isImported;
+    this.lacksOrigin = message.lacksOrigin;
     this.unhealedNodes = [...message.unhealedNodes];
     this.unhealedRunningNodes = [...message.unhealedRunningNodes];
     this.recovery =
@@ -120,7 +123,7 @@ function decodeRootKey(message: KeyMessage): RootKey {
   if (!id.matchesPublicKey(compressedPublicKey)) {
     throw new Error(`the public key in the record does not match key ID ${message.keyId}`);
   }
-  return { scheme: id.scheme, compressedPublicKey, chainCode: message.chainCode };
+  return { scheme: id.scheme, compressedPublicKey, chainCode: message.chainCode, origin: message.origin };
 }
 
 export function checkNotDeleted({ id, state }: Key): void {

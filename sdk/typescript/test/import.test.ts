@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { generateKeyPairSync, randomBytes } from "node:crypto";
+import { generateKeyPairSync, pbkdf2Sync, randomBytes } from "node:crypto";
 import { rm } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -129,6 +129,46 @@ test("a repetition returns the keys, and a bad input is named without its secret
     /owner is empty/,
   );
   await assertRefusal(client.sign(keys[0]!.id, new Uint8Array(32)), "permission_denied");
+});
+
+test("an imported account has the keys, addresses and xpubs of its wallet", async () => {
+  const wallet = HDKey.fromMasterSeed(pbkdf2Sync(mnemonic, "mnemonic", 2048, 64, "sha512"));
+  const accountPath = "m/84'/0'/0'";
+  const expected = wallet.derive(accountPath);
+  const exports = [
+    { privateKey: mnemonic, path: accountPath },
+    { privateKey: wallet.privateExtendedKey, path: accountPath },
+    { privateKey: wallet.derive("m/84'/0'").privateExtendedKey, path: "0'" },
+    { privateKey: expected.privateExtendedKey },
+  ].map((fields, index) => ({ ...fields, scheme: "ecdsa-secp256k1", label: `account-${index}` }) as const);
+  for (const result of [...(await client.importKeys(exports)), ...(await client.importKeys(exports))]) {
+    const imported = result.status === "fulfilled" ? result.value : assert.fail(result.reason);
+    const child = expected.derive("m/0/5");
+    for (const key of [imported, await client.getKey(imported.id)]) {
+      assert.deepEqual(key.publicKey, expected.publicKey);
+      assert.equal(key.formatXpub(), expected.publicExtendedKey);
+      assert.equal(key.formatXpub(path), child.publicExtendedKey);
+      assert.equal(key.deriveAddresses({ path }).bitcoin, payments.p2wpkh({ pubkey: child.publicKey! }).address);
+    }
+    assert.ok((await cluster.runCommand("key", "derive", imported.id)).includes(expected.publicExtendedKey));
+  }
+  const earlier = { ...exports[3]!, label: "earlier" };
+  const stored = await client.importKey({
+    ...earlier,
+    privateKey: expected.privateKey!,
+    chainCode: expected.chainCode!,
+  });
+  const repeated = await client.importKey(earlier);
+  assert.deepEqual([stored.lacksOrigin, repeated.lacksOrigin, repeated.id], [false, true, stored.id]);
+  await assertRefusal(client.importKey({ ...exports[3]!, path: accountPath }), "invalid_argument", /depth 3/);
+});
+
+test("a private key may be an ArrayBuffer or an array of bytes", async () => {
+  const input = { scheme: "ecdsa-secp256k1", label: "bytes" } as const;
+  for (const privateKey of [Uint8Array.from(secret).buffer, [...secret]]) {
+    assert.deepEqual((await client.importKey({ ...input, privateKey })).publicKey, master.publicKey);
+  }
+  await assertRefusal(client.importKey({ ...input, privateKey: [256, ...secret.slice(1)] }), "invalid_argument", /255/);
 });
 
 test("an error quotes no secret of the wrong type", async () => {

@@ -225,6 +225,7 @@ export const ImportKeysRequestSchema: GenMessage<ImportKeysRequest> = /*@__PURE_
 
 /**
  * ImportInput has the fields of a line of `dilmun key import`, which docs/wallets.md describes.
+ * In JSON, chain_code and owner are Base64, and private_key is always a string.
  *
  * @generated from message dilmun.v1.ImportInput
  */
@@ -347,7 +348,7 @@ export type DelegateRequest = Message<"dilmun.v1.DelegateRequest"> & {
   sessionPublicKey: Uint8Array;
 
   /**
-   * Unix time, at most 30 days ahead.
+   * Unix time, at most 30 days ahead, also by the nodes' clocks.
    *
    * @generated from field: int64 expires_at_ms = 3;
    */

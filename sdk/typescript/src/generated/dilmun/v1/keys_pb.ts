@@ -13,7 +13,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file dilmun/v1/keys.proto.
  */
 export const file_dilmun_v1_keys: GenFile = /*@__PURE__*/
-  fileDesc("ChRkaWxtdW4vdjEva2V5cy5wcm90bxIJZGlsbXVuLnYxIpsBCg1BdXRob3JpemF0aW9uEhUKDWNyZWRlbnRpYWxfaWQYASABKAkSEgoKcmVxdWVzdF9pZBgCIAEoCRIVCg1leHBpcmVzX2F0X21zGAMgASgDEhEKCXNpZ25hdHVyZRgEIAEoDBIXCg9vd25lcl9zaWduYXR1cmUYBSABKAwSHAoUbmV3X293bmVyX3NpZ25hdHVyZXMYBiADKAwihAEKC0Vycm9yRGV0YWlsEgwKBGNvZGUYASABKAkSEQoJcmV0cnlhYmxlGAIgASgIEg8KB291dGNvbWUYAyABKAkSKwoLYXR0ZXN0YXRpb24YBCABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24SFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0i4QIKA0tleRIOCgZrZXlfaWQYASABKAkSDgoGc2NoZW1lGAIgASgJEhIKCnB1YmxpY19rZXkYAyABKAwSDQoFZXBvY2gYBCABKAQSDQoFc3RhdGUYBSABKAkSFAoMZGVsZXRlX2F0X21zGAYgASgDEg0KBW93bmVyGAcgASgMEhIKCmNoYWluX2NvZGUYCCABKAwSEQoJaGFzX29kZF95GAkgASgIEhIKCm93bmVyX3R5cGUYCiABKAkSFQoNcGVuZGluZ19vd25lchgLIAEoDBIVCg1yZWNvdmVyX2F0X21zGAwgASgDEhYKDnVuaGVhbGVkX25vZGVzGA0gAygNEh4KFnVuaGVhbGVkX3J1bm5pbmdfbm9kZXMYDiADKA0SEwoLaXNfaW1wb3J0ZWQYDyABKAgSGgoSc2Vzc2lvbl9nZW5lcmF0aW9uGBAgASgMEhEKCW5hbWVzcGFjZRgRIAEoCSJGCgtBdHRlc3RhdGlvbhIMCgRub2RlGAEgASgNEhYKDnJvc3Rlcl92ZXJzaW9uGAIgASgEEhEKCXNpZ25hdHVyZRgDIAEoDCKCAwoRQ3JlYXRlS2V5c1JlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uEhIKBWdyb3VwGAIgASgNSACIAQESDgoGc2NoZW1lGAMgASgJEg0KBWNvdW50GAQgASgNEhYKDmFsbG93X3JlZGlyZWN0GAUgASgIEg0KBW93bmVyGAYgASgMEhIKCm93bmVyX3R5cGUYByABKAkSEgoKYmF0Y2hfc2l6ZRgIIAEoDRITCgtiYXRjaF9pbmRleBgJIAEoDRIXCgpob21lX2dyb3VwGAogASgNSAGIAQESGQoRa25vd25fZ3JvdXBfY291bnQYCyABKA0SDQoFbGFiZWwYFCABKAkSEQoJZmluZF9vbmx5GBUgASgIEiMKCGltcG9ydGVkGBYgASgLMhEuZGlsbXVuLnYxLkltcG9ydBIRCgluYW1lc3BhY2UYFyABKAlCCAoGX2dyb3VwQg0KC19ob21lX2dyb3VwImsKBkltcG9ydBISCgpwdWJsaWNfa2V5GAEgASgMEhIKCmNoYWluX2NvZGUYAiABKAwSDQoFc2hhcmQYAyABKA0SDAoEc2xvdBgEIAEoDRINCgV0d2VhaxgFIAEoDBINCgVwcm9vZhgGIAEoDCJuChJDcmVhdGVLZXlzUmVzcG9uc2USHAoEa2V5cxgBIAMoCzIOLmRpbG11bi52MS5LZXkSKwoLYXR0ZXN0YXRpb24YAiABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24SDQoFZ3JvdXAYAyABKA0iaAoNR2V0S2V5UmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SDgoGa2V5X2lkGAIgASgJEhYKDmJpdGNvaW5fcHJlZml4GAMgASgJItcBCg5HZXRLZXlSZXNwb25zZRIbCgNrZXkYASABKAsyDi5kaWxtdW4udjEuS2V5EisKC2F0dGVzdGF0aW9uGAIgASgLMhYuZGlsbXVuLnYxLkF0dGVzdGF0aW9uEjsKCWFkZHJlc3NlcxgDIAMoCzIoLmRpbG11bi52MS5HZXRLZXlSZXNwb25zZS5BZGRyZXNzZXNFbnRyeRIMCgR4cHViGAQgASgJGjAKDkFkZHJlc3Nlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEigwEKD0xpc3RLZXlzUmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SDgoGa2V5X2lkGAIgASgJEg0KBWdyb3VwGAMgASgNEg0KBWNvdW50GAQgASgNEhEKCW5hbWVzcGFjZRgFIAEoCSJCChBMaXN0S2V5c1Jlc3BvbnNlEhwKBGtleXMYASADKAsyDi5kaWxtdW4udjEuS2V5EhAKCGhhc19tb3JlGAIgASgIIpMBCgtTaWduUmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SDgoGa2V5X2lkGAIgASgJEg8KB21lc3NhZ2UYAyABKAwSDwoHdGFwcm9vdBgEIAEoCBITCgttZXJrbGVfcm9vdBgFIAEoDBIMCgRwYXRoGAYgAygNIpcBCgxTaWduUmVzcG9uc2USEQoJc2lnbmF0dXJlGAEgASgMEhMKC3JlY292ZXJ5X2lkGAIgASgNEg0KBWVwb2NoGAMgASgEEg8KB3NpZ25lcnMYBCADKA0SEgoKcHVibGljX2tleRgFIAEoDBIXCg9yb290X3B1YmxpY19rZXkYBiABKAwSEgoKY2hhaW5fY29kZRgHIAEoDCI8ChBTaWduQmF0Y2hSZXF1ZXN0EigKCHJlcXVlc3RzGAEgAygLMhYuZGlsbXVuLnYxLlNpZ25SZXF1ZXN0IjsKEVNpZ25CYXRjaFJlc3BvbnNlEiYKB3Jlc3VsdHMYASADKAsyFS5kaWxtdW4udjEuU2lnblJlc3VsdCJ1CgpTaWduUmVzdWx0EikKCHJlc3BvbnNlGAEgASgLMhcuZGlsbXVuLnYxLlNpZ25SZXNwb25zZRIlCgVlcnJvchgCIAEoCzIWLmRpbG11bi52MS5FcnJvckRldGFpbBIVCg1lcnJvcl9tZXNzYWdlGAMgASgJIrABChBVcGRhdGVLZXlSZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhIOCgZrZXlfaWQYAiABKAkSDQoFb3duZXIYAyABKAwSGQoRZGVsZXRpb25fZGVsYXlfbXMYBCABKAMSEgoKb3duZXJfdHlwZRgFIAEoCRIdChVyZW1vdmVfcmVjb3Zlcnlfb3duZXIYBiABKAgiXQoRVXBkYXRlS2V5UmVzcG9uc2USGwoDa2V5GAEgASgLMg4uZGlsbXVuLnYxLktleRIrCgthdHRlc3RhdGlvbhgCIAEoCzIWLmRpbG11bi52MS5BdHRlc3RhdGlvbjL/BwoKS2V5U2VydmljZRJJCgpDcmVhdGVLZXlzEhwuZGlsbXVuLnYxLkNyZWF0ZUtleXNSZXF1ZXN0Gh0uZGlsbXVuLnYxLkNyZWF0ZUtleXNSZXNwb25zZRI9CgZHZXRLZXkSGC5kaWxtdW4udjEuR2V0S2V5UmVxdWVzdBoZLmRpbG11bi52MS5HZXRLZXlSZXNwb25zZRJDCghMaXN0S2V5cxIaLmRpbG11bi52MS5MaXN0S2V5c1JlcXVlc3QaGy5kaWxtdW4udjEuTGlzdEtleXNSZXNwb25zZRI3CgRTaWduEhYuZGlsbXVuLnYxLlNpZ25SZXF1ZXN0GhcuZGlsbXVuLnYxLlNpZ25SZXNwb25zZRJGCglTaWduQmF0Y2gSGy5kaWxtdW4udjEuU2lnbkJhdGNoUmVxdWVzdBocLmRpbG11bi52MS5TaWduQmF0Y2hSZXNwb25zZRJHCgpSZWZyZXNoS2V5EhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USRwoKRGlzYWJsZUtleRIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEkYKCUVuYWJsZUtleRIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEk0KEFNjaGVkdWxlRGVsZXRpb24SGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJLCg5DYW5jZWxEZWxldGlvbhIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEkUKCFNldE93bmVyEhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USSgoNU3RhcnRSZWNvdmVyeRIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEksKDkNhbmNlbFJlY292ZXJ5EhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USSwoOUmV2b2tlU2Vzc2lvbnMSGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZUI6WjhnaXRodWIuY29tL2RpbG11bi1rZXl2YXVsdC9kaWxtdW4vYXBpL2RpbG11bi92MTtkaWxtdW52MWIGcHJvdG8z");
+  fileDesc("ChRkaWxtdW4vdjEva2V5cy5wcm90bxIJZGlsbXVuLnYxIpsBCg1BdXRob3JpemF0aW9uEhUKDWNyZWRlbnRpYWxfaWQYASABKAkSEgoKcmVxdWVzdF9pZBgCIAEoCRIVCg1leHBpcmVzX2F0X21zGAMgASgDEhEKCXNpZ25hdHVyZRgEIAEoDBIXCg9vd25lcl9zaWduYXR1cmUYBSABKAwSHAoUbmV3X293bmVyX3NpZ25hdHVyZXMYBiADKAwihAEKC0Vycm9yRGV0YWlsEgwKBGNvZGUYASABKAkSEQoJcmV0cnlhYmxlGAIgASgIEg8KB291dGNvbWUYAyABKAkSKwoLYXR0ZXN0YXRpb24YBCABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24SFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0ioAMKA0tleRIOCgZrZXlfaWQYASABKAkSDgoGc2NoZW1lGAIgASgJEhIKCnB1YmxpY19rZXkYAyABKAwSDQoFZXBvY2gYBCABKAQSDQoFc3RhdGUYBSABKAkSFAoMZGVsZXRlX2F0X21zGAYgASgDEg0KBW93bmVyGAcgASgMEhIKCmNoYWluX2NvZGUYCCABKAwSEQoJaGFzX29kZF95GAkgASgIEhIKCm93bmVyX3R5cGUYCiABKAkSFQoNcGVuZGluZ19vd25lchgLIAEoDBIVCg1yZWNvdmVyX2F0X21zGAwgASgDEhYKDnVuaGVhbGVkX25vZGVzGA0gAygNEh4KFnVuaGVhbGVkX3J1bm5pbmdfbm9kZXMYDiADKA0SEwoLaXNfaW1wb3J0ZWQYDyABKAgSGgoSc2Vzc2lvbl9nZW5lcmF0aW9uGBAgASgMEhEKCW5hbWVzcGFjZRgRIAEoCRInCgZvcmlnaW4YEiABKAsyFy5kaWxtdW4udjEuV2FsbGV0T3JpZ2luEhQKDGxhY2tzX29yaWdpbhgTIAEoCCJOCgxXYWxsZXRPcmlnaW4SDQoFZGVwdGgYASABKA0SGgoScGFyZW50X2ZpbmdlcnByaW50GAIgASgNEhMKC2NoaWxkX2luZGV4GAMgASgNIkYKC0F0dGVzdGF0aW9uEgwKBG5vZGUYASABKA0SFgoOcm9zdGVyX3ZlcnNpb24YAiABKAQSEQoJc2lnbmF0dXJlGAMgASgMIoIDChFDcmVhdGVLZXlzUmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SEgoFZ3JvdXAYAiABKA1IAIgBARIOCgZzY2hlbWUYAyABKAkSDQoFY291bnQYBCABKA0SFgoOYWxsb3dfcmVkaXJlY3QYBSABKAgSDQoFb3duZXIYBiABKAwSEgoKb3duZXJfdHlwZRgHIAEoCRISCgpiYXRjaF9zaXplGAggASgNEhMKC2JhdGNoX2luZGV4GAkgASgNEhcKCmhvbWVfZ3JvdXAYCiABKA1IAYgBARIZChFrbm93bl9ncm91cF9jb3VudBgLIAEoDRINCgVsYWJlbBgUIAEoCRIRCglmaW5kX29ubHkYFSABKAgSIwoIaW1wb3J0ZWQYFiABKAsyES5kaWxtdW4udjEuSW1wb3J0EhEKCW5hbWVzcGFjZRgXIAEoCUIICgZfZ3JvdXBCDQoLX2hvbWVfZ3JvdXAilAEKBkltcG9ydBISCgpwdWJsaWNfa2V5GAEgASgMEhIKCmNoYWluX2NvZGUYAiABKAwSDQoFc2hhcmQYAyABKA0SDAoEc2xvdBgEIAEoDRINCgV0d2VhaxgFIAEoDBINCgVwcm9vZhgGIAEoDBInCgZvcmlnaW4YByABKAsyFy5kaWxtdW4udjEuV2FsbGV0T3JpZ2luIm4KEkNyZWF0ZUtleXNSZXNwb25zZRIcCgRrZXlzGAEgAygLMg4uZGlsbXVuLnYxLktleRIrCgthdHRlc3RhdGlvbhgCIAEoCzIWLmRpbG11bi52MS5BdHRlc3RhdGlvbhINCgVncm91cBgDIAEoDSJoCg1HZXRLZXlSZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhIOCgZrZXlfaWQYAiABKAkSFgoOYml0Y29pbl9wcmVmaXgYAyABKAki1wEKDkdldEtleVJlc3BvbnNlEhsKA2tleRgBIAEoCzIOLmRpbG11bi52MS5LZXkSKwoLYXR0ZXN0YXRpb24YAiABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24SOwoJYWRkcmVzc2VzGAMgAygLMiguZGlsbXVuLnYxLkdldEtleVJlc3BvbnNlLkFkZHJlc3Nlc0VudHJ5EgwKBHhwdWIYBCABKAkaMAoOQWRkcmVzc2VzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ASKDAQoPTGlzdEtleXNSZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhIOCgZrZXlfaWQYAiABKAkSDQoFZ3JvdXAYAyABKA0SDQoFY291bnQYBCABKA0SEQoJbmFtZXNwYWNlGAUgASgJIkIKEExpc3RLZXlzUmVzcG9uc2USHAoEa2V5cxgBIAMoCzIOLmRpbG11bi52MS5LZXkSEAoIaGFzX21vcmUYAiABKAgikwEKC1NpZ25SZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhIOCgZrZXlfaWQYAiABKAkSDwoHbWVzc2FnZRgDIAEoDBIPCgd0YXByb290GAQgASgIEhMKC21lcmtsZV9yb290GAUgASgMEgwKBHBhdGgYBiADKA0ilwEKDFNpZ25SZXNwb25zZRIRCglzaWduYXR1cmUYASABKAwSEwoLcmVjb3ZlcnlfaWQYAiABKA0SDQoFZXBvY2gYAyABKAQSDwoHc2lnbmVycxgEIAMoDRISCgpwdWJsaWNfa2V5GAUgASgMEhcKD3Jvb3RfcHVibGljX2tleRgGIAEoDBISCgpjaGFpbl9jb2RlGAcgASgMIjwKEFNpZ25CYXRjaFJlcXVlc3QSKAoIcmVxdWVzdHMYASADKAsyFi5kaWxtdW4udjEuU2lnblJlcXVlc3QiOwoRU2lnbkJhdGNoUmVzcG9uc2USJgoHcmVzdWx0cxgBIAMoCzIVLmRpbG11bi52MS5TaWduUmVzdWx0InUKClNpZ25SZXN1bHQSKQoIcmVzcG9uc2UYASABKAsyFy5kaWxtdW4udjEuU2lnblJlc3BvbnNlEiUKBWVycm9yGAIgASgLMhYuZGlsbXVuLnYxLkVycm9yRGV0YWlsEhUKDWVycm9yX21lc3NhZ2UYAyABKAkisAEKEFVwZGF0ZUtleVJlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uEg4KBmtleV9pZBgCIAEoCRINCgVvd25lchgDIAEoDBIZChFkZWxldGlvbl9kZWxheV9tcxgEIAEoAxISCgpvd25lcl90eXBlGAUgASgJEh0KFXJlbW92ZV9yZWNvdmVyeV9vd25lchgGIAEoCCJdChFVcGRhdGVLZXlSZXNwb25zZRIbCgNrZXkYASABKAsyDi5kaWxtdW4udjEuS2V5EisKC2F0dGVzdGF0aW9uGAIgASgLMhYuZGlsbXVuLnYxLkF0dGVzdGF0aW9uMv8HCgpLZXlTZXJ2aWNlEkkKCkNyZWF0ZUtleXMSHC5kaWxtdW4udjEuQ3JlYXRlS2V5c1JlcXVlc3QaHS5kaWxtdW4udjEuQ3JlYXRlS2V5c1Jlc3BvbnNlEj0KBkdldEtleRIYLmRpbG11bi52MS5HZXRLZXlSZXF1ZXN0GhkuZGlsbXVuLnYxLkdldEtleVJlc3BvbnNlEkMKCExpc3RLZXlzEhouZGlsbXVuLnYxLkxpc3RLZXlzUmVxdWVzdBobLmRpbG11bi52MS5MaXN0S2V5c1Jlc3BvbnNlEjcKBFNpZ24SFi5kaWxtdW4udjEuU2lnblJlcXVlc3QaFy5kaWxtdW4udjEuU2lnblJlc3BvbnNlEkYKCVNpZ25CYXRjaBIbLmRpbG11bi52MS5TaWduQmF0Y2hSZXF1ZXN0GhwuZGlsbXVuLnYxLlNpZ25CYXRjaFJlc3BvbnNlEkcKClJlZnJlc2hLZXkSGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJHCgpEaXNhYmxlS2V5EhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USRgoJRW5hYmxlS2V5EhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USTQoQU2NoZWR1bGVEZWxldGlvbhIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEksKDkNhbmNlbERlbGV0aW9uEhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USRQoIU2V0T3duZXISGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJKCg1TdGFydFJlY292ZXJ5EhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USSwoOQ2FuY2VsUmVjb3ZlcnkSGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJLCg5SZXZva2VTZXNzaW9ucxIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlQjpaOGdpdGh1Yi5jb20vZGlsbXVuLWtleXZhdWx0L2RpbG11bi9hcGkvZGlsbXVuL3YxO2RpbG11bnYxYgZwcm90bzM");
 
 /**
  * Authorization proves who sent a request. All signatures cover the same statement.
@@ -58,7 +58,7 @@ export type Authorization = Message<"dilmun.v1.Authorization"> & {
   ownerSignature: Uint8Array;
 
   /**
-   * SetOwner and StartRecovery only: a signature by each added owner, in the same forms and in any order.
+   * SetOwner, StartRecovery and, optionally, CreateKeys with an owner: a signature by each added owner, in the same forms and in any order.
    *
    * @generated from field: repeated bytes new_owner_signatures = 6;
    */
@@ -243,6 +243,20 @@ export type Key = Message<"dilmun.v1.Key"> & {
    * @generated from field: string namespace = 17;
    */
   namespace: string;
+
+  /**
+   * Absent unless the key was imported from below a wallet's master key. No attestation covers it.
+   *
+   * @generated from field: dilmun.v1.WalletOrigin origin = 18;
+   */
+  origin?: WalletOrigin | undefined;
+
+  /**
+   * The agent's ImportKeys only: the key was imported earlier without the origin of this input, so its xpub has depth 0, unlike the wallet's.
+   *
+   * @generated from field: bool lacks_origin = 19;
+   */
+  lacksOrigin: boolean;
 };
 
 /**
@@ -251,6 +265,39 @@ export type Key = Message<"dilmun.v1.Key"> & {
  */
 export const KeySchema: GenMessage<Key> = /*@__PURE__*/
   messageDesc(file_dilmun_v1_keys, 2);
+
+/**
+ * WalletOrigin has the fields of an xpub that state its position in a BIP-32 wallet.
+ *
+ * @generated from message dilmun.v1.WalletOrigin
+ */
+export type WalletOrigin = Message<"dilmun.v1.WalletOrigin"> & {
+  /**
+   * 1 to 255.
+   *
+   * @generated from field: uint32 depth = 1;
+   */
+  depth: number;
+
+  /**
+   * The 4 bytes, read as big-endian.
+   *
+   * @generated from field: uint32 parent_fingerprint = 2;
+   */
+  parentFingerprint: number;
+
+  /**
+   * @generated from field: uint32 child_index = 3;
+   */
+  childIndex: number;
+};
+
+/**
+ * Describes the message dilmun.v1.WalletOrigin.
+ * Use `create(WalletOriginSchema)` to create a new message.
+ */
+export const WalletOriginSchema: GenMessage<WalletOrigin> = /*@__PURE__*/
+  messageDesc(file_dilmun_v1_keys, 3);
 
 /**
  * Attestation is a member's signature of the keys in a response or of a rejection, bound to the request.
@@ -281,7 +328,7 @@ export type Attestation = Message<"dilmun.v1.Attestation"> & {
  * Use `create(AttestationSchema)` to create a new message.
  */
 export const AttestationSchema: GenMessage<Attestation> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 3);
+  messageDesc(file_dilmun_v1_keys, 4);
 
 /**
  * @generated from message dilmun.v1.CreateKeysRequest
@@ -360,7 +407,7 @@ export type CreateKeysRequest = Message<"dilmun.v1.CreateKeysRequest"> & {
   knownGroupCount: number;
 
   /**
-   * Names the one key of this scheme for good, for every credential. It needs count 1.
+   * Names the one key of this scheme for good, for every credential of its namespace. It needs count 1.
    * If the label is unused and the request ID names a key, that key gets the label.
    *
    * @generated from field: string label = 20;
@@ -394,11 +441,11 @@ export type CreateKeysRequest = Message<"dilmun.v1.CreateKeysRequest"> & {
  * Use `create(CreateKeysRequestSchema)` to create a new message.
  */
 export const CreateKeysRequestSchema: GenMessage<CreateKeysRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 4);
+  messageDesc(file_dilmun_v1_keys, 5);
 
 /**
  * Import is the second step of an import, after ImportService.ReserveImport. With find_only it has only
- * public_key and chain_code, and the lookup gives "conflict" unless those and the first owner match.
+ * public_key, chain_code and optionally origin, and the lookup gives "conflict" unless those and the first owner match.
  *
  * @generated from message dilmun.v1.Import
  */
@@ -440,6 +487,13 @@ export type Import = Message<"dilmun.v1.Import"> & {
    * @generated from field: bytes proof = 6;
    */
   proof: Uint8Array;
+
+  /**
+   * It needs chain_code.
+   *
+   * @generated from field: dilmun.v1.WalletOrigin origin = 7;
+   */
+  origin?: WalletOrigin | undefined;
 };
 
 /**
@@ -447,7 +501,7 @@ export type Import = Message<"dilmun.v1.Import"> & {
  * Use `create(ImportSchema)` to create a new message.
  */
 export const ImportSchema: GenMessage<Import> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 5);
+  messageDesc(file_dilmun_v1_keys, 6);
 
 /**
  * @generated from message dilmun.v1.CreateKeysResponse
@@ -478,7 +532,7 @@ export type CreateKeysResponse = Message<"dilmun.v1.CreateKeysResponse"> & {
  * Use `create(CreateKeysResponseSchema)` to create a new message.
  */
 export const CreateKeysResponseSchema: GenMessage<CreateKeysResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 6);
+  messageDesc(file_dilmun_v1_keys, 7);
 
 /**
  * @generated from message dilmun.v1.GetKeyRequest
@@ -507,7 +561,7 @@ export type GetKeyRequest = Message<"dilmun.v1.GetKeyRequest"> & {
  * Use `create(GetKeyRequestSchema)` to create a new message.
  */
 export const GetKeyRequestSchema: GenMessage<GetKeyRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 7);
+  messageDesc(file_dilmun_v1_keys, 8);
 
 /**
  * @generated from message dilmun.v1.GetKeyResponse
@@ -545,7 +599,7 @@ export type GetKeyResponse = Message<"dilmun.v1.GetKeyResponse"> & {
  * Use `create(GetKeyResponseSchema)` to create a new message.
  */
 export const GetKeyResponseSchema: GenMessage<GetKeyResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 8);
+  messageDesc(file_dilmun_v1_keys, 9);
 
 /**
  * @generated from message dilmun.v1.ListKeysRequest
@@ -588,7 +642,7 @@ export type ListKeysRequest = Message<"dilmun.v1.ListKeysRequest"> & {
  * Use `create(ListKeysRequestSchema)` to create a new message.
  */
 export const ListKeysRequestSchema: GenMessage<ListKeysRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 9);
+  messageDesc(file_dilmun_v1_keys, 10);
 
 /**
  * @generated from message dilmun.v1.ListKeysResponse
@@ -612,7 +666,7 @@ export type ListKeysResponse = Message<"dilmun.v1.ListKeysResponse"> & {
  * Use `create(ListKeysResponseSchema)` to create a new message.
  */
 export const ListKeysResponseSchema: GenMessage<ListKeysResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 10);
+  messageDesc(file_dilmun_v1_keys, 11);
 
 /**
  * @generated from message dilmun.v1.SignRequest
@@ -662,7 +716,7 @@ export type SignRequest = Message<"dilmun.v1.SignRequest"> & {
  * Use `create(SignRequestSchema)` to create a new message.
  */
 export const SignRequestSchema: GenMessage<SignRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 11);
+  messageDesc(file_dilmun_v1_keys, 12);
 
 /**
  * @generated from message dilmun.v1.SignResponse
@@ -721,7 +775,7 @@ export type SignResponse = Message<"dilmun.v1.SignResponse"> & {
  * Use `create(SignResponseSchema)` to create a new message.
  */
 export const SignResponseSchema: GenMessage<SignResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 12);
+  messageDesc(file_dilmun_v1_keys, 13);
 
 /**
  * @generated from message dilmun.v1.SignBatchRequest
@@ -740,7 +794,7 @@ export type SignBatchRequest = Message<"dilmun.v1.SignBatchRequest"> & {
  * Use `create(SignBatchRequestSchema)` to create a new message.
  */
 export const SignBatchRequestSchema: GenMessage<SignBatchRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 13);
+  messageDesc(file_dilmun_v1_keys, 14);
 
 /**
  * @generated from message dilmun.v1.SignBatchResponse
@@ -759,7 +813,7 @@ export type SignBatchResponse = Message<"dilmun.v1.SignBatchResponse"> & {
  * Use `create(SignBatchResponseSchema)` to create a new message.
  */
 export const SignBatchResponseSchema: GenMessage<SignBatchResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 14);
+  messageDesc(file_dilmun_v1_keys, 15);
 
 /**
  * SignResult has either response, or error and error_message.
@@ -788,7 +842,7 @@ export type SignResult = Message<"dilmun.v1.SignResult"> & {
  * Use `create(SignResultSchema)` to create a new message.
  */
 export const SignResultSchema: GenMessage<SignResult> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 15);
+  messageDesc(file_dilmun_v1_keys, 16);
 
 /**
  * @generated from message dilmun.v1.UpdateKeyRequest
@@ -838,7 +892,7 @@ export type UpdateKeyRequest = Message<"dilmun.v1.UpdateKeyRequest"> & {
  * Use `create(UpdateKeyRequestSchema)` to create a new message.
  */
 export const UpdateKeyRequestSchema: GenMessage<UpdateKeyRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 16);
+  messageDesc(file_dilmun_v1_keys, 17);
 
 /**
  * @generated from message dilmun.v1.UpdateKeyResponse
@@ -860,7 +914,7 @@ export type UpdateKeyResponse = Message<"dilmun.v1.UpdateKeyResponse"> & {
  * Use `create(UpdateKeyResponseSchema)` to create a new message.
  */
 export const UpdateKeyResponseSchema: GenMessage<UpdateKeyResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 17);
+  messageDesc(file_dilmun_v1_keys, 18);
 
 /**
  * KeyService creates, uses and manages keys. Any node accepts any request, and
