@@ -927,3 +927,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change a test: log its topology with fewer groups under the rules of format 5" | The setup of `TestLabelThatAnUnpushedGroupForwardedKeepsItsKey` applies that one entry under the earlier rules. | Format 6 refuses a topology with fewer groups. The state after the entry, the later steps and the assertions are the same. |
 | "Change CI: run no step with deadlines beside one that keeps all cores busy" | The CPU-bound steps run first, together. The real-time packages run beside the two end-to-end lanes. | The same steps and assertions, with [less load beside those that have deadlines](ci-on-slow-hosts.md#a-host-that-withholds-cpu-time). |
 | "Expect no rejection for owner signatures that the credential has not signed" | `TestNoOwnerChangeLocksAKey` requires `permission_denied` with the outcome `unknown` from all 7 nodes for those, and the rejection once the credential has signed them. | It follows [the same rule](bug-stripped-owner-signature.md). The key must still be unchanged, and the early transfer stay void. |
+| "Change the passkey test to expect the wallet from a repeated Create" | The browser that created a wallet gets it again, without a second passkey. Another browser gets "already has the wallet". | It asserted the error of a [slow double click](bug-passkey-page-state.md). The refusal is still required. |
