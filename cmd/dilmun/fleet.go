@@ -28,7 +28,7 @@ type fleetCommand struct {
 
 	Recover       fleetRecoverCommand       `cmd:"" help:"Let every group that waits for silent members or lost logs continue without them."`
 	ResumeSigning fleetResumeSigningCommand `cmd:"" help:"Let a group sign again after a recovery from snapshots."`
-	ResumeErasure fleetResumeErasureCommand `cmd:"" help:"Erase deleted keys again after a conflict or the loss of a log."`
+	ResumeErasure fleetResumeErasureCommand `cmd:"" help:"Erase deleted keys again after a conflict or the loss of a log, and cancel the deletions and owner recoveries that a conflict still suspends."`
 
 	DeclareShardsLost fleetDeclareShardsLostCommand `cmd:"" help:"Give up the shards that 4 members lack, so that their group becomes current again."`
 
