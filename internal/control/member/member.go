@@ -82,6 +82,8 @@ type Member struct {
 	pointer *snapshot.Pointer
 	// isPointerUnreadable is true if the device could not read that file.
 	isPointerUnreadable bool
+	// pointerFault is that of the snapshot in the file. It is zero while the store is intact.
+	pointerFault recovery.SnapshotFault
 	// pointerRoster names the roster of that snapshot, if it lacks this member's key.
 	pointerRoster *recovery.RosterID
 	// lastSnapshotCopy is that of the last replica while there is none.

@@ -22,7 +22,7 @@ func (m *Member) startRejoin(reason string) {
 		m.shardEpochs = nil
 		m.stopReplica()
 		m.loadPointer()
-	} else if m.isPointerUnreadable {
+	} else if m.isPointerUnreadable || m.pointerFault != 0 {
 		m.loadPointer()
 	}
 	m.rejoin = rejoin.StartAttempt(rejoin.Config{

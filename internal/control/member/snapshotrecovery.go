@@ -6,7 +6,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
@@ -17,7 +19,7 @@ import (
 // because the one of its installation may have revoked credentials, and lack the operators who can give the order.
 func (m *Member) loadPointer() {
 	var err error
-	m.pointerRoster = nil
+	m.pointerRoster, m.pointerFault = nil, 0
 	m.pointer, err = snapshot.ReadPointer(m.config.Chunks, snapshot.PointerName)
 	if m.isPointerUnreadable = errors.Is(err, vfs.ErrUnreadable); !m.isPointerUnreadable {
 		m.store.RecordError(err)
@@ -26,7 +28,11 @@ func (m *Member) loadPointer() {
 		return
 	}
 	core, err := migration.LoadSnapshotCore(m.pointer.Summary.GetRoot(), m.config.Chunks.ReadChunk, m.config.OperatorKey)
-	if err != nil || core.GetLoggedTopology() == nil {
+	if err == nil && core.Scope != m.scope {
+		m.pointer, m.pointerFault = nil, recovery.SnapshotForeign
+		return
+	}
+	if m.pointerFault = m.pointer.FindFault(m.config.Chunks); err != nil || core.GetLoggedTopology() == nil {
 		return // A damaged snapshot is repaired once an order names it.
 	}
 	if !m.keys.HasKey(core.Roster.Keys[m.config.Seat]) {
@@ -46,8 +52,17 @@ func (m *Member) getStoredSnapshot() topology.StateID {
 	return snapshot.Describe(m.pointer.Summary, m.pointer.Signatures).GetStateID(m.scope)
 }
 
+// restoreLogFromSnapshot changes the store only once the snapshot loads. A log at its index would outrank every state that a later order could name.
 func (m *Member) restoreLogFromSnapshot() {
-	index := m.pointer.Summary.Anchor.Index
+	index, root := m.pointer.Summary.Anchor.Index, m.pointer.Summary.GetRoot()
+	if _, err := snapshot.LoadTree(root, m.config.Chunks.ReadChunk, m.config.OperatorKey); errors.Is(err, chunkstore.ErrDamaged) {
+		m.config.Logger.Warn("the ordered snapshot lacks chunks; asking the peers for them", "index", index, "error", err)
+		m.rejoin.RepairSnapshot(root)
+		return
+	} else if err != nil {
+		m.store.RecordError(err)
+		return
+	}
 	m.config.Logger.Warn("continuing from the signed snapshot by the operator's order", "index", index)
 	startup.DiscardWitness(m.store, m.config.Witness)
 	m.pointer.RestoreLog(m.store, m.config.Chunks)

@@ -8,6 +8,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 )
@@ -31,6 +32,22 @@ func (p *Pointer) readLinks(chunks *chunkstore.Store) (links []roster.Link, err 
 		links = append(links, part...)
 	}
 	return links, nil
+}
+
+// FindFault reads every chunk of the pointer, and says which kind is missing or damaged.
+func (p *Pointer) FindFault(chunks *chunkstore.Store) recovery.SnapshotFault {
+	isDamaged := func(ref chunkstore.Ref) bool {
+		_, err := chunks.ReadChunk(ref)
+		return errors.Is(err, chunkstore.ErrDamaged)
+	}
+	refs, err := p.listChunks(chunks)
+	switch {
+	case err != nil || slices.ContainsFunc(refs[len(p.Links):], isDamaged):
+		return recovery.SnapshotLacksChunks
+	case slices.ContainsFunc(p.Links, isDamaged):
+		return recovery.SnapshotLacksLinks
+	}
+	return 0
 }
 
 // RestoreLog is InstallSnapshot for the member's own pointer, whose signatures it verified before it wrote that. It also restores the roster links.

@@ -28,6 +28,18 @@ func (s *ShareSurvey) FilterSurveyed(bootIDs [seat.Count]topology.BootID) seat.S
 	return seat.Full.Filter(func(i seat.Index) bool { return bootIDs[i] != 0 && bootIDs[i] == s.BootIDs[i] })
 }
 
+// SnapshotFault says why the signed snapshot in a member's chunks cannot replace its log. It is zero if nothing is wrong.
+type SnapshotFault uint8
+
+const (
+	// SnapshotForeign is the snapshot of another group or cluster.
+	SnapshotForeign SnapshotFault = iota + 1
+	// SnapshotLacksChunks loads only if peers supply its missing or damaged chunks.
+	SnapshotLacksChunks
+	// SnapshotLacksLinks loads, but the peers may be unable to verify its signatures.
+	SnapshotLacksLinks
+)
+
 // Status is one member's unverified claim.
 type Status struct {
 	BootID topology.BootID `cbor:"2,keyasint,omitempty"`
@@ -64,6 +76,8 @@ type Status struct {
 	RosterWithoutKey *RosterID `cbor:"18,keyasint,omitempty"`
 	// Snapshot names the signed snapshot in the chunks of a member without a log, or is zero.
 	Snapshot topology.StateID `cbor:"130,keyasint,omitzero"`
+	// SnapshotFault is that of the file. Snapshot is zero if that is SnapshotForeign.
+	SnapshotFault SnapshotFault `cbor:"700,keyasint,omitempty"`
 	// SnapshotRosterWithoutKey is the roster of that snapshot, if it lacks this member's key.
 	SnapshotRosterWithoutKey *RosterID `cbor:"221,keyasint,omitempty"`
 	// SnapshotTopology is the document whose checkpoint verifies the log of a member without a quorum, if the present one does not.

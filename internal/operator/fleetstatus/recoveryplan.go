@@ -174,7 +174,10 @@ func (g *GroupStatus) selectState(named, withLog seat.Set, options RecoveryOptio
 	}
 	withShares := named & g.filterMembers(func(s *recovery.Status) bool { return s.HasShares })
 	order.EarlierCheckpoint = g.selectEarlierCheckpoint(withLog)
+	withForeignSnapshot := g.filterMembers(func(s *recovery.Status) bool { return s.SnapshotFault == recovery.SnapshotForeign })
 	switch {
+	case latest.State.Index == 0 && withForeignSnapshot != 0:
+		return fmt.Errorf("nodes %v have the signed snapshot of another group or cluster; stop them, put a copy from group %d at shards/chunks, and start them", topology.ListNodes(g.Group, withForeignSnapshot), g.Group)
 	case latest.State.Index == 0:
 		return fmt.Errorf("no member of group %d has a log or a signed snapshot; mount or put back the latest data directory of any node", g.Group)
 	// A corrupt member could describe an earlier state. Honest ones catch up with each other.

@@ -23,12 +23,28 @@ func (g *GroupStatus) findLaterSnapshot() (latest topology.StateID, holders seat
 	return latest, g.filterMembers(func(s *recovery.Status) bool { return s.Snapshot == latest && latest.Index > logIndex })
 }
 
+// checkOnlyCopy returns an error if the snapshot of holders is incomplete, and no other machine has held chunks.
+func (g *GroupStatus) checkOnlyCopy(holders seat.Set, options RecoveryOptions) error {
+	sources := g.filterMembers(func(s *recovery.Status) bool { return s.HasShares || s.CertifiedIndex > 0 || s.Snapshot.Index > 0 })
+	incomplete := holders & g.filterMembers(func(s *recovery.Status) bool {
+		return s.SnapshotFault == recovery.SnapshotLacksChunks || s.SnapshotFault == recovery.SnapshotLacksLinks && !options.AllowsUnsigned
+	})
+	if sources.GetSize() == 1 && incomplete != 0 {
+		return fmt.Errorf("the signed snapshot of node %d has missing or damaged chunks, and no other node of group %d has any; stop it, put a complete copy at shards/chunks, and start it",
+			topology.ListNodes(g.Group, incomplete)[0], g.Group)
+	}
+	return nil
+}
+
 // planSnapshotRecovery plans as if every member had lost its log, and a survivor had state. That state decides whose member keys are known.
 func (g *GroupStatus) planSnapshotRecovery(state topology.StateID, holders seat.Set, options RecoveryOptions) (*RecoveryPlan, error) {
 	nodes := topology.ListNodes(g.Group, holders)
 	if !options.AllowsSnapshot {
 		return nil, fmt.Errorf("no answering log of group %d reaches index %d, of which nodes %v have a signed snapshot; start the members that have such a log, or see --from-snapshots in the runbook",
 			g.Group, state.Index, nodes)
+	}
+	if err := g.checkOnlyCopy(holders, options); err != nil {
+		return nil, err
 	}
 	withoutLogs := GroupStatus{Group: g.Group}
 	for i, s := range g.Members {

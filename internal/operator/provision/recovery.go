@@ -18,6 +18,11 @@ func (o *Operator) RecoverGroups(orders map[uint16]topology.Recovery, keyRecover
 	return o.updateOrders(topology.OrderRecovery, nil, func(t *topology.Topology) error {
 		for number, order := range orders {
 			group := &t.Groups[number]
+			if order.UsesSnapshot && o.isGroupLost(number) {
+				if err := checkNewMachineKeys(number, group, keyRecoveries[number]); err != nil {
+					return err
+				}
+			}
 			if order.Serial = group.Recovery.Serial; !order.IsSameOrder(group.Recovery) || group.Recovery.HasConflict {
 				order.Serial++
 			}
@@ -37,12 +42,35 @@ func (o *Operator) RecoverGroups(orders map[uint16]topology.Recovery, keyRecover
 	})
 }
 
+// isGroupLost reports whether all 7 machines have an unconfirmed replacement. No log can apply that.
+func (o *Operator) isGroupLost(number uint16) bool {
+	return seat.Full.Filter(func(i seat.Index) bool { return o.Manifest.Nodes[topology.GetNodeNumber(number, i)].Replaced == nil }) == 0
+}
+
+// checkNewMachineKeys returns an error unless order, which may be zero, names each new machine of a lost group by the key of its request.
+// A machine that takes the state under another key counts as the one that it replaces, and can obey no further order.
+func checkNewMachineKeys(number uint16, group *topology.Group, order roster.KeyRecovery) error {
+	for index := range seat.Full.All() {
+		member := &group.Members[index]
+		// A machine rotates its key only with a log, whose roster then differs from the one that an earlier order has named.
+		mayHaveRotated := slices.ContainsFunc(group.KeyRecoveries, func(earlier roster.KeyRecovery) bool {
+			return earlier.Serials[index] == member.Replacement.Serial && earlier.RosterDigest != order.RosterDigest
+		})
+		switch node, key := topology.GetNodeNumber(number, index), order.Keys[index]; {
+		case key == member.Replacement.MemberKey || mayHaveRotated || key == roster.Key{} && member.Lost:
+		case key == roster.Key{}:
+			return fmt.Errorf("the order lacks the member key of the new node %d; pass --member-key for each node of group %d, and give one node a complete copy of the chunks", node, number)
+		default:
+			return fmt.Errorf("--member-key of node %d is %x, which is not the key in its replacement request; read it again on that machine", node, key[:])
+		}
+	}
+	return nil
+}
+
 // addKeyRecovery makes order the group's last key recovery. It must name every admitted machine, because
 // a thief of old copies could otherwise pass for the survivors. A pending replacement names its own key.
 func (o *Operator) addKeyRecovery(t *topology.Topology, number uint16, order roster.KeyRecovery) error {
-	group := &t.Groups[number]
-	// No log can apply the replacement of all 7 machines.
-	isGroupLost := seat.Full.Filter(func(i seat.Index) bool { return o.Manifest.Nodes[topology.GetNodeNumber(number, i)].Replaced == nil }) == 0
+	group, isGroupLost := &t.Groups[number], o.isGroupLost(number)
 	for index := range seat.Full.All() {
 		node, member := topology.GetNodeNumber(number, index), &group.Members[index]
 		switch isConfirmed := o.Manifest.Nodes[node].Replaced == nil || isGroupLost && order.Keys[index] == member.Replacement.MemberKey; {

@@ -60,6 +60,9 @@ func adviseMissingLogs(group uint16, status *recovery.Status) (options []string)
 	if status.WithoutLog != 0 {
 		options = append(options, fmt.Sprintf("stop nodes %v and mount or put back their latest data directories and keystores", topology.ListNodes(group, status.WithoutLog)))
 	}
+	if status.Snapshot.Index > status.State.Index && status.SnapshotFault == recovery.SnapshotLacksChunks {
+		options = append(options, "this node's signed snapshot lacks chunks; if an order cannot fetch them from a peer, move its `shards/chunks/signed-snapshot` away")
+	}
 	switch {
 	case status.Snapshot.Index > status.State.Index && status.HasShares:
 		options = append(options, fmt.Sprintf("if no log with index %d survives, continue from the signed snapshots with `dilmun fleet recover --from-snapshots`", status.Snapshot.Index))
