@@ -63,3 +63,6 @@ func (s *State) unitesSkippedRecoveries() bool { return s.HasLatestRules() }
 
 // separatesCreationHistories: what the log has forgotten of a credential's other changes refuses none of its creations.
 func (s *State) separatesCreationHistories() bool { return s.HasLatestRules() }
+
+// datesAbsencesFromFirstTick: a seat that misses the first tick has that tick's time as its Seat.ReportedAtMS, instead of none.
+func (s *State) datesAbsencesFromFirstTick() bool { return s.HasLatestRules() }

@@ -70,6 +70,10 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 	return func() {
 		previousTickMS := s.TimeMS
 		s.setTime(getMedian(clocks))
+		// Every member admits every seat until the first tick.
+		if s.TickIndex == 0 && s.datesAbsencesFromFirstTick() {
+			previousTickMS = s.TimeMS
+		}
 		s.observeReturns(reports)
 		behind := seat.Full
 		for _, report := range reports {

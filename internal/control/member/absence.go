@@ -49,6 +49,7 @@ func (m *Member) loadAbsences() *absence.Tracker {
 			tracker.AddLoggedReport(i, logged.ReportedAtMS, logged.BehindIndex, time.Duration(logged.ReportLimitMS)*time.Millisecond)
 		}
 	}
+	m.addRecoveredMachines(tracker)
 	m.store.PutRow(grouplog.TableLocal, rowAbsence, nil)
 	m.store.PutRow(grouplog.TableLocal, rowEvidence, tracker.TakeRecord())
 	return tracker
@@ -74,6 +75,18 @@ func (m *Member) addReplacements(tracker *absence.Tracker) {
 		tracker.AddPresence(i)
 	}
 	m.authority.admittedSerials = m.state.Roster.Serials
+}
+
+// addRecoveredMachines admits each seat that a key recovery gives to another machine, because the log may need those to take that order.
+// It cannot be withdrawn. Only the start that the recovery order names does this, so a restart renews no admission.
+func (m *Member) addRecoveredMachines(tracker *absence.Tracker) {
+	if m.findOwnRecovery() == nil {
+		return
+	}
+	recovered := m.state.Roster.RecoverKeys(m.topology.getKeyRecoveries())
+	for i := range seat.Full.Filter(func(i seat.Index) bool { return recovered.Serials[i] != m.state.Roster.Serials[i] }).All() {
+		tracker.AddPresence(i)
+	}
 }
 
 // advanceAbsences passes the orders and the settings to the tracker, and stores its record.
