@@ -9,7 +9,7 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 
 ## Possible lost keys
 
-- Once, 7 running nodes lost their keys when their data directories were renamed, the shard files there removed, and the rest copied back. A node writes nothing back beside a replaced log.
+- Once, 7 running nodes lost their keys when their data directories were renamed, the shard files there removed, and the rest copied back. A node writes nothing back beside a replaced log. [A resumption during the copy](bug-resume-during-copy.md) is fixed, and may have been the cause.
 
 ## Possible outages
 

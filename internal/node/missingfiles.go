@@ -21,7 +21,10 @@ const (
 	finalProofTimeout = 3 * time.Second
 )
 
-var errMissingFiles = errors.New("the node's files are not at their paths")
+var (
+	errMissingFiles   = errors.New("the node's files are not at their paths")
+	errUnfinishedCopy = errors.New("the files that are there now may still be being copied")
+)
 
 // suspension lasts from the loss of the files until the node opens its stores again.
 type suspension struct {
@@ -41,6 +44,9 @@ func (n *node) resolveMissingFiles() error {
 			return err
 		}
 	case n.files.HasFilesAtPaths():
+		if !n.files.IsCopyFinished(systemClock{}.GetUptime()) {
+			return fmt.Errorf("%w: %w", errMissingFiles, errors.Join(errUnfinishedCopy, cause, n.holdMissingFiles(loss)))
+		}
 		// The operator has put other files there, so the node continues as at a start.
 		if n.driver.rescueError = n.files.WriteRescueCopy(loss); n.driver.rescueError != nil {
 			return fmt.Errorf("%w: %w", errMissingFiles, errors.Join(cause, n.driver.rescueError))

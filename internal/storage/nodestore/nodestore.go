@@ -67,6 +67,9 @@ type Files struct {
 	keystoreVolume keystoreVolume
 	// rescuedParts holds, for each complete part of copyDirectory, the files that it has added.
 	rescuedParts map[string]fileVersions
+	// pathVersions is what IsCopyFinished last found at the configured paths, and has found since the uptime pathsChangedAt.
+	pathVersions   fileVersions
+	pathsChangedAt time.Duration
 	// chunkCopy may be nil.
 	chunkCopy ChunkCopy
 	// contentError is the text of the last kv.ErrCorrupt, if both log files have passed their verification after it.
