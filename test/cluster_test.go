@@ -17,11 +17,14 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -229,18 +232,34 @@ func (c *cluster) waitForRecovery() {
 	})
 }
 
+// newEpochReader returns a function that reads a key's epoch from the records of node. It skips the read barrier, which needs a quorum.
+func (c *cluster) newEpochReader(node int) func(client.Key) (uint64, error) {
+	service, credentialKey := c.openRawClient(node)
+	credentialID := c.loadProfile().CredentialID
+	return func(key client.Key) (uint64, error) {
+		ctx, cancel := context.WithTimeout(c.ctx, answerLimit)
+		defer cancel()
+		ctx, call := connect.NewClientContext(ctx)
+		call.RequestHeader().Set(apiwire.DirectHeader, "1")
+		call.RequestHeader().Set(apiwire.ComparedHeader, "1")
+		response, err := apiwire.SendGetKey(ctx, service, c.signChange(auth.Request{Operation: auth.GetKey, KeyID: c.parseKeyID(key)}, credentialID, credentialKey))
+		return response.GetKey().GetEpoch(), err
+	}
+}
+
 // waitForEpochs waits until each of the nodes has applied the epoch of each key.
 func (c *cluster) waitForEpochs(keys []client.Key, nodes ...int) {
 	c.t.Helper()
 	for _, node := range nodes {
+		readEpoch := c.newEpochReader(node)
 		c.waitUntil(func() error {
 			for _, key := range keys {
-				record, err := c.sdk.WithNode(node).GetKey(c.ctx, key.ID)
+				epoch, err := readEpoch(key)
 				if err != nil {
 					return fmt.Errorf("node %d: %w", node, err)
 				}
-				if record.Epoch < key.Epoch {
-					return fmt.Errorf("node %d has epoch %d of key %s, expected %d", node, record.Epoch, key.ID, key.Epoch)
+				if epoch < key.Epoch {
+					return fmt.Errorf("node %d has epoch %d of key %s, expected %d", node, epoch, key.ID, key.Epoch)
 				}
 			}
 			return nil
