@@ -15,7 +15,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
-	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
@@ -26,7 +25,7 @@ func TestNodeSignsAgainAfterAPauseUnderHTTP1Load(t *testing.T) {
 	if testenv.HasRaceDetector() {
 		t.Skip("with the race detector, 2 CPUs cannot even refuse this load")
 	}
-	c := startCluster(t, localcluster.Options{})
+	c := startExclusiveCluster(t)
 	created, err := c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{})
 	require.NoError(t, err)
 	c.applyFault(history.ActionKill, 0)

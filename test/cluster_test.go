@@ -70,7 +70,20 @@ func startCluster(t *testing.T, options localcluster.Options) *cluster {
 	return c
 }
 
+// startExclusiveCluster starts 7 nodes on all cores, while no other test runs. It is for a test whose load needs a minimum
+// throughput, which a cluster's share of the cores does not reach on a host that withholds CPU time.
+func startExclusiveCluster(t *testing.T) *cluster {
+	c := createClusterOnCores(t, localcluster.Options{}, func(context.Context, *testing.T) string { return executable })
+	c.startAll()
+	return c
+}
+
 func createCluster(t *testing.T, options localcluster.Options) *cluster {
+	return createClusterOnCores(t, options, corePool.ReserveCores)
+}
+
+// createClusterOnCores runs the nodes with the executable that reserveCores returns.
+func createClusterOnCores(t *testing.T, options localcluster.Options, reserveCores func(context.Context, *testing.T) string) *cluster {
 	if testing.Short() {
 		t.Skip("-short skips the tests on real processes")
 	}
@@ -83,7 +96,7 @@ func createCluster(t *testing.T, options localcluster.Options) *cluster {
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-cleanupMargin))
 		t.Cleanup(cancel)
 	}
-	options.Executable = corePool.ReserveCores(ctx, t)
+	options.Executable = reserveCores(ctx, t)
 
 	options.Directory = cmp.Or(options.Directory, filepath.Join(t.TempDir(), "cluster"))
 	options.Settings.ShardSize = cmp.Or(options.Settings.ShardSize, testShardSize)

@@ -280,7 +280,7 @@ func TestConcurrentBulkCreationsWaitForEachOther(t *testing.T) {
 	if testenv.HasRaceDetector() {
 		creationCount = 12 // Key generation is too slow to give each of 60 creations a batch within the SDK's 20 s.
 	}
-	c := startCluster(t, localcluster.Options{})
+	c := startExclusiveCluster(t)
 	var creations errgroup.Group
 	for range creationCount {
 		creations.Go(func() error { _, err := c.createKeyIDs(c.sdk, "", keyCount); return err })
