@@ -27,26 +27,29 @@ build_simulator() {
 		go -C "$root" test -c -vet=off -overlay "$output.json" -o "$output.test" "$package" ||
 		{ echo "cannot build $1" >&2 && return 1; }
 }
-export -f build_simulator
-export root build_directory
-printf '%s\0' "$@" | xargs -0 -n 1 -P $(((processes + 1) / 2)) bash -c 'build_simulator "$1"' bash
 
-exit_code=0
-for patch_file in "$@"; do
-	name=$(basename "$patch_file" .patch)
-	expected=$(sed -n 's/^Expected: //p' "$patch_file")
-	arguments=(-test.run '^TestSeedRange$' -seeds "${SEEDS:-1-3000}" -processes "$processes" -stop-at "$expected")
-	arguments+=($(sed -n 's/^Flags: //p' "$patch_file"))
-	if scenario=$(grep '^Scenario: ' "$patch_file"); then
+check_patch() {
+	local name expected scenario output failure
+	name=$(basename "$1" .patch) expected=$(sed -n 's/^Expected: //p' "$1")
+	build_simulator "$1" || return 1
+	local arguments=(-test.run '^TestSeedRange$' -seeds "${SEEDS:-1-3000}" -processes "$processes_per_patch" -stop-at "$expected")
+	arguments+=($(sed -n 's/^Flags: //p' "$1"))
+	if scenario=$(grep '^Scenario: ' "$1"); then
 		arguments=(-test.run "^${scenario#* }\$" -test.failfast)
 	fi
-	output=$("$build_directory/$name.test" "${arguments[@]}" || true)
+	output=$("$build_directory/$name.test" "${arguments[@]}")
 	if failure=$(grep -E -m 1 "violation at .*($expected)" <<<"$output"); then
 		echo "caught $name: $failure"
 	else
-		echo "MISSED $name: no violation matches '$expected'"
-		grep -E '^(FAILED|seeds)' <<<"$output" || true
-		exit_code=1
+		echo "MISSED $name: no violation matches '$expected'"$'\n'"$(grep -E '^(FAILED|seeds)' <<<"$output")"
+		return 1
 	fi
-done
-exit $exit_code
+}
+
+# Most bugs show in the first few seeds, and the seeds that run beside the failing one are wasted.
+# So several patches run at once, with few processes each.
+concurrent_patch_count=$(((processes + 3) / 4 < $# ? (processes + 3) / 4 : $#))
+processes_per_patch=$((2 * processes / concurrent_patch_count < processes ? 2 * processes / concurrent_patch_count : processes))
+export -f build_simulator check_patch
+export root build_directory processes_per_patch
+printf '%s\0' "$@" | xargs -0 -n 1 -P "$concurrent_patch_count" bash -c 'check_patch "$1"' bash
