@@ -241,9 +241,13 @@ func (m *Mirror) AreFilesIntact() bool {
 }
 
 // MoveCorruptFiles follows Close, for an ErrCorrupt that recurs although AreFilesIntact holds. OpenMirror moves any other damaged file.
-// It moves aside each file that gave the error, or both if the caller found their common content invalid.
+// It moves aside the only file that gave the error, which the other restores, or both if the caller found their common content invalid.
+// If both gave the error it moves neither: a passing read error in the memory maps is ErrCorrupt too, and nothing would restore them.
 func (m *Mirror) MoveCorruptFiles(logger *slog.Logger) error {
-	if !m.files[0].isDamaged.Load() && !m.files[1].isDamaged.Load() {
+	switch isFirstDamaged, isSecondDamaged := m.files[0].isDamaged.Load(), m.files[1].isDamaged.Load(); {
+	case isFirstDamaged && isSecondDamaged:
+		return nil
+	case !isFirstDamaged && !isSecondDamaged:
 		m.files[0].isDamaged.Store(true)
 		m.files[1].isDamaged.Store(true)
 	}
