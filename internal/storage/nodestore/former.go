@@ -88,16 +88,17 @@ func (m FormerMachine) EraseHeldShares(shardCount int, lostShards ...uint32) (is
 	return false, keystore.EraseFile(m.KeystoreDirectory)
 }
 
-// hasOtherShares counts every sealing key from shardCount on, unless its file opens and belongs to an unfinished key generation.
+// hasOtherShares counts every archive, and every sealing key from shardCount on, unless its file opens and belongs to an unfinished key generation.
 func (m FormerMachine) hasOtherShares(keys keystore.Keystore, shardCount int) (bool, error) {
+	directory := filepath.Join(m.DataDirectory, ShardDirectoryName)
+	hasArchives, err := shardstore.HasArchiveFiles(vfs.OS{}, directory)
+	if hasArchives || err != nil {
+		return hasArchives, err
+	}
 	var shards *shardstore.Store
-	if directory := filepath.Join(m.DataDirectory, ShardDirectoryName); shardstore.HasIdentity(vfs.OS{}, directory, m.Identity) {
-		var err error
-		if shards, err = shardstore.Open(vfs.OS{}, directory, keys, m.Identity); err == nil {
-			err = shards.RetainFiles(nil)
-		}
-		if err != nil || shards.HasArchives() {
-			return err == nil, err
+	if shardstore.HasIdentity(vfs.OS{}, directory, m.Identity) {
+		if shards, err = shardstore.Open(vfs.OS{}, directory, keys, m.Identity); err != nil {
+			return false, err
 		}
 	}
 	for shard := uint32(shardCount); shard < keystore.MaxShardCount; shard++ {
@@ -125,12 +126,19 @@ func (f *Files) EraseFormerKeystores(replacementSerial uint64, shardCount int, l
 		return err == nil && !isKept
 	}
 	archives, archiveErr := f.listArchives(replacementSerial)
+	// A copy without a keystore may have the only shard files that a remaining keystore opens, here or on another volume.
+	needsShardFiles := archiveErr != nil || len(lostShards) > 0
 	for _, archive := range archives {
-		eraseShares(archive, f.getDataPath(filepath.Base(archive)))
+		needsShardFiles = !eraseShares(archive, f.getDataPath(filepath.Base(archive))) || needsShardFiles
 	}
 	copies, err := f.config.listCopies()
 	for _, directory := range copies {
-		if directory != f.copyDirectory && eraseShares(filepath.Join(directory, keystorePartName), filepath.Join(directory, dataPartName)) {
+		keystoreDirectory, dataDirectory := filepath.Join(directory, keystorePartName), filepath.Join(directory, dataPartName)
+		_, dataErr := os.Stat(dataDirectory)
+		if directory == f.copyDirectory || needsShardFiles && !hasKeystore(keystoreDirectory) && !errors.Is(dataErr, fs.ErrNotExist) {
+			continue
+		}
+		if eraseShares(keystoreDirectory, dataDirectory) {
 			err = errors.Join(err, eraseCopy(directory))
 		}
 	}

@@ -3,8 +3,11 @@ package shardstore
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
@@ -15,6 +18,20 @@ const archiveNameFormat = "archive-%04d-%d-%x.sealed"
 
 // archiveNamePattern matches the results of archiveNameFormat.
 const archiveNamePattern = "archive-*.sealed"
+
+func isArchiveName(name string) bool {
+	isMatch, _ := filepath.Match(archiveNamePattern, name) // The pattern is valid.
+	return isMatch
+}
+
+// HasArchiveFiles reports whether directory has an archive, be it readable or not.
+func HasArchiveFiles(fileSystem vfs.FS, directory string) (bool, error) {
+	names, err := fileSystem.ListDirectory(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return slices.ContainsFunc(names, isArchiveName), err
+}
 
 // ArchiveShares durably stores the epoch and the shares of content in a file that no Save erases. Its key ends with the keystore.
 func (s *Store) ArchiveShares(shard uint32, content *Shard) error {

@@ -39,7 +39,7 @@ func (s *Store) retainFile(name string) {
 		content, key, _ := s.readShard(shard, path)
 		content.Erase()
 		clear(key[:])
-	} else if isArchive, _ := filepath.Match(archiveNamePattern, name); isArchive && s.archives[name] == nil {
+	} else if isArchiveName(name) && s.archives[name] == nil {
 		if file, err := vfs.ReadFile(s.fileSystem, path, maxFileSize); err == nil {
 			s.archives[name] = file
 		}

@@ -1,0 +1,36 @@
+package nodestore
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+)
+
+func TestRescuedShardFilesStayAsLongAsTheFormerKeystore(t *testing.T) {
+	n := newTestNode(t)
+	n.removePaths(shardsPath)
+	n.rescueFiles()
+	formerCopyDirectory := n.copyDirectory
+	n.replaceMachine()
+	n.EraseFormerKeystores(1, 1, 0)
+	require.FileExists(t, filepath.Join(formerCopyDirectory, shardPath))
+	n.EraseFormerKeystores(1, 1)
+	require.NoDirExists(t, formerCopyDirectory)
+}
+
+// A rescue copy has no identity file.
+func TestRescuedArchiveKeepsTheFormerKeystore(t *testing.T) {
+	n := newTestNode(t)
+	require.NoError(t, n.Shards.ArchiveShares(1, &shardstore.Shard{Epoch: 1, Shares: []byte("shares")}))
+	heldKey, formerCopyDirectory := n.Keystore.GetSealingKeys(0)[0], n.copyDirectory
+	n.removePaths(shardsPath, keystorePath)
+	n.rescueFiles()
+	n.replaceMachine()
+	n.EraseFormerKeystores(1, 1)
+	require.True(t, hasKeystore(filepath.Join(formerCopyDirectory, keystorePartName)))
+	require.DirExists(t, filepath.Join(formerCopyDirectory, shardsPath))
+	require.False(t, containsKey(formerCopyDirectory, heldKey))
+}
