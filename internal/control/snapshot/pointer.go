@@ -71,10 +71,25 @@ func (p *Pointer) listChunks(chunks *chunkstore.Store) ([]chunkstore.Ref, error)
 // archivePointer keeps the signed snapshot in chunks for good, if isArchived reports true for it.
 func archivePointer(chunks *chunkstore.Store, isArchived func(Summary) bool) error {
 	pointer, err := ReadPointer(chunks, PointerName)
-	if pointer == nil || !isArchived(pointer.Summary) {
+	if errors.Is(err, vfs.ErrUnreadable) {
+		return archiveUnreadablePointer(chunks)
+	} else if pointer == nil || !isArchived(pointer.Summary) {
 		return err
 	}
 	return chunks.WritePointer(fmt.Sprintf("%s%d-%x", ArchivePrefix, pointer.Summary.Anchor.Index, pointer.Summary.Hash[:8]), codec.Marshal(pointer))
+}
+
+// archiveUnreadablePointer renames the pointer file to an unused name, because nothing shows that the log continues it.
+func archiveUnreadablePointer(chunks *chunkstore.Store) error {
+	listing, err := chunks.ListFiles()
+	if err != nil {
+		return err
+	}
+	for number := 1; ; number++ {
+		if name := fmt.Sprintf("%sunreadable-%d", ArchivePrefix, number); !slices.Contains(listing.PointerNames, name) {
+			return chunks.RenamePointer(PointerName, name)
+		}
+	}
 }
 
 // signedSnapshot is the content of a pointer file and its chunks, in memory. It is immutable.

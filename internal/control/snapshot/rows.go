@@ -11,7 +11,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 // The rows of grouplog.TableSnapshots. Each is written only after its chunks are durable. Row 1 belongs to package migration.
@@ -67,11 +66,7 @@ func StoreGenesis(store *grouplog.Store, chunks *chunkstore.Store, genesis *migr
 // InstallSnapshot replaces the log with an empty one at d.Head, and its snapshots with that of d. The store is then not intact.
 // It archives the earlier signed snapshot, because nothing shows that the new log continues it.
 func InstallSnapshot(store *grouplog.Store, chunks *chunkstore.Store, d *Description) {
-	err := archivePointer(chunks, func(stored Summary) bool { return stored != d.Summary })
-	if errors.Is(err, vfs.ErrUnreadable) {
-		err = chunks.RenamePointer(PointerName, fmt.Sprintf("%sunreadable-%d", ArchivePrefix, store.GetCounter()))
-	}
-	store.RecordError(err)
+	store.RecordError(archivePointer(chunks, func(stored Summary) bool { return stored != d.Summary }))
 	store.SetIntact(false)
 	store.ResetLog(d.Head)
 	store.PutRow(grouplog.TableSnapshots, rowSigned, codec.Marshal(Describe(d.Summary, d.Signatures)))

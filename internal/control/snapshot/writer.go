@@ -194,9 +194,7 @@ func (w *writer) writeFiles(trees []*chunkstore.Tree, signed *signedSnapshot, li
 // writePointer first archives a later snapshot, which an older log has replaced. listing then gets the archive's name.
 func (w *writer) writePointer(signed *signedSnapshot, listing *chunkstore.Listing) error {
 	if w.saved == nil {
-		// An unreadable file is replaced like a damaged one: signed is from the log, and has 4 signatures.
-		err := archivePointer(w.chunks, func(stored Summary) bool { return stored.Anchor.Index > signed.summary.Anchor.Index })
-		if err != nil && !errors.Is(err, vfs.ErrUnreadable) {
+		if err := archivePointer(w.chunks, func(stored Summary) bool { return stored.Anchor.Index > signed.summary.Anchor.Index }); err != nil {
 			return err
 		}
 		current, err := w.chunks.ListFiles()
