@@ -76,6 +76,12 @@ func (h host) SignWith(key roster.Key, digest [32]byte) []byte {
 func (h host) SignAsMember(digest [32]byte) []byte { return h.m.signAsMember(digest) }
 
 func (h host) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error) {
+	// Only a recovery order leaves shares of a shard that the log lacks.
+	if subject.IsKeygen() && h.m.topology.getRecovery().Serial > 0 {
+		if err := h.m.shareStore.CheckUnknownShard(); err != nil {
+			return upke.PublicKey{}, err
+		}
+	}
 	// Until then, the log may still get the record of the shard file.
 	if subject.IsKeygen() && h.m.IsProven() && !h.m.hasUnloggedRecovery() && h.m.state.CheckSubject(subject) == nil {
 		h.m.shareStore.ArchiveUnknownShard()

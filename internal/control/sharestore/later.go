@@ -1,9 +1,12 @@
 package sharestore
 
 import (
+	"errors"
+
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 // This file handles shard files that are ahead of the log, because all logs with their records were lost.
@@ -27,6 +30,17 @@ func (s *Store) BuildShareClaim(number uint32) (claim *groupstate.ShareClaim) {
 		s.local[number], s.comparedOverview = localShard{}, nil
 	}
 	return claim
+}
+
+// CheckUnknownShard returns an error while the device cannot read the file of the next new shard, or its sealing key.
+// A key generation would overwrite both, although they may hold shares. The caller must have entered erase.Call.
+func (s *Store) CheckUnknownShard() error {
+	secrets, err := s.ReadShard(uint32(len(s.State.Shards)))
+	if secrets.Erase(); errors.Is(err, vfs.ErrUnreadable) {
+		s.Logger.Warn("key generation waits for a shard file that may have the shares of a lost log; repair the disk, or remove the file", "error", err)
+		return err
+	}
+	return nil
 }
 
 // ArchiveUnknownShard frees the number of the next new shard if its file has shares. The caller must have entered erase.Call.

@@ -163,7 +163,7 @@ func (s *Store) unsealFile(shard uint32, file []byte) (*Shard, keystore.SealingK
 	if _, err := decodeHeader(file); err != nil {
 		return nil, noKey, err
 	}
-	if s.keys.CountUsedSlots(shard) > len(keys) {
+	if s.keys.CountUsedSlots(shard) > len(keys) && s.keys.CheckReadable() != nil {
 		return nil, noKey, fmt.Errorf("%w: its sealing key is damaged, or %w", ErrCorrupt, vfs.ErrUnreadable)
 	}
 	return nil, noKey, fmt.Errorf("%w: none of the %d stored sealing keys opens it", ErrCorrupt, len(keys))
