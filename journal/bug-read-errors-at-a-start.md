@@ -19,7 +19,7 @@ Treating EIO as damage was the first idea, but it is unsafe, because the content
 | Identity file | It is rewritten. | Only if another header proves the directory, or that has no shard file. |
 | Any slot, beside a rescue copy | The rescued file counts as outdated. | The merge waits. |
 
-Two unreadable files are replaced like damaged ones, because a bad block would otherwise stop the node or all key generation: `signed-snapshot` beside an intact log, and the file of the next new shard.
+Two unreadable files were at first replaced like damaged ones: `signed-snapshot` beside an intact log, and the file of the next new shard. [Both now stay](bug-erasures-after-read-errors.md).
 
 **Cost.** With only 3 peers, none of which has it, a chunk that stays unreadable keeps its member `rejoining`. Deleting it gives the earlier result, `unproven`. Neither state signs without a fifth member or an order.
 
