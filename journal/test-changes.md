@@ -917,8 +917,8 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 1ede5695 | `TestEmptyNamesAreAcceptedOutsideKeyDefinitions` no longer accepts an empty `namespace` in `ListKeys`. The independent checker compares a JSON error's `retryable` with its code alone. | Both asserted the former wrong behaviour. A new test requires the refusal, and the checker still repeats each unknown outcome. |
 | c12b9810 | The fixture test reads the lone member's record through `GetKey`, as an unconfirmed one. The placement mock publishes its keys to the ring. | One node gives no record without a quorum now. No assertion changed. |
 | "Change the KMS test to expect the exception of a pending deletion" | `Sign` must give `KMSInvalidStateException` there, instead of `DisabledException`. | It asserted the wrong exception. `TestSignReportsTheKeyStateAsKMSDoes` covers both. |
-| 863d65ee | `TestCorruptLogsThatWereMovedAsideAreNotMissing` reports its error twice before it expects the logs to be moved aside. | It asserted that one unexplained error discards two intact files. The same assertions follow, and `TestOneUnexplainedErrorDiscardsNoLog` covers the first error. |
-| bd4ffb35 | The planted bug `trust-missing-witness` follows its line into the function `isWitnessed`. | The same condition. |
+| 863d65ee | `TestCorruptLogsThatWereMovedAsideAreNotMissing` reports its error twice before it expects the logs to be moved aside. | It asserted that one unexplained error discards two intact files. The same assertions follow, and `TestOneUnexplainedErrorDiscardsNoLog` covers the first error. A second model checked it. |
+| bd4ffb35 | The planted bug `trust-missing-witness` follows its line into the function `isWitnessed`. | The same condition. A second model checked it. |
 | e494b6b7 | Tests name the number of an entry as `EntryFormat`, and the store's format is compared with the barrier's. The fixtures of `format4` start without the new barrier. | No assertion is weaker. The power cuts of the migration now cover the fixture of format 5 too. |
 | 51fd311b | `TestSecondKeyRecoveryCorrectsAWrongKey` compares the roster version of no member without a log. `TestLeaderThatResignedDoesNotReturnForItsLinks` sends its creation through the former leader. | The first had compared 0 with 0. In the second, the follower has no link to one possible successor, and a member that hears no leader cannot submit a change. The barrier's entry changed who wins. Faults, timing and seeds are the same. |
 | 2668e647 | A conflict no longer cancels a delay, and a wrong owner signature is rejected only if the credential has signed it. Two expected failures became ordinary tests. | They asserted the old rules. The new tests require the suspension, the cancellation by the order, and both kinds of denial. |
