@@ -44,10 +44,33 @@ A test whose subtests start the clusters was not itself parallel, so nine of the
 The wrong guess was that the cores per cluster bound the time; 2 cores with the race detector changed nothing while that phase lasted.
 
 With the race detector, `./test` used 1.7 of each cluster's 4.6 cores, and none of its 183 tests was inconclusive. With 3 cores a new cluster refused 8 of its first 30 signatures, so it keeps 4. Its profile is flat, so leaving the curve arithmetic uninstrumented would gain little.
-The linter and the race detector's CPU-bound packages run at low priority beside the end-to-end steps, which have two sets of cores.
+The linter and the race detector's CPU-bound packages then ran at low priority beside the end-to-end steps, which have two sets of cores.
 
 Ed25519 verification was 52% of a sample of the simulator's profile. `roster.Key.Verify` now remembers its last valid signatures, which also serves a node. Three scenarios took 4.3 s instead of 4.8, in one run each; the whole suite was not compared.
 A process shares that memory, so the simulator's members and the clients of one `bench` verify less than separate ones would.
+
+## A host that withholds CPU time
+
+**Problem.** With all 32 cores busy, the host withheld 30 to 60% of the CPU time, from every core alike. At 40%, a real-time thread that slept for 2 ms woke within 17 ms in 99% of 2,050 cases, and always within 31 ms.
+So such a host makes everything up to 2.5 times as slow, but caused no stall in that sample. CI itself kept all cores busy while its two end-to-end lanes and the race detector's clusters ran: the planted bugs, the linter and the release build ran beside them at the lowest priority, which the host does not see.
+
+| option | result |
+| --- | --- |
+| **Run the CPU-bound steps first, and compile the later tests with them** | Chosen. To win the time back, the real-time packages now run beside the two lanes, on their own cores. |
+| **Run the tests that need a minimum throughput alone** | Chosen for the two that failed below. They add about 20 s by estimate. |
+| **Check several planted bugs at once** | Chosen. 23 of 36 show within 12 seeds or in a scripted test, and each had started 32 seeds. |
+| Virtual time for the tests of the API servers | Not built. `testing/synctest` does not advance its clock while a goroutine reads a socket, and the SDK, the listener and the direct connections need real TCP sockets. The test of a NAT needs the kernel's retransmission timer. |
+| Start fewer clusters while the host withholds time | Not built: the time of CI would depend on the host without a bound. |
+
+A model ran `./test` without ECDSA as 3 clusters at once on 5 cores, and `./cmd/dilmun` as 2 on 4 cores, beside other tests and with 10 to 40% withheld. Apart from true regressions, 3 of their 248 tests failed:
+
+| test | failure | change |
+| --- | --- | --- |
+| `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` | 145 of 2,400 requests got an answer. | It runs alone. Its load generator had also taken the cores of other tests' clusters. |
+| `TestConcurrentBulkCreationsWaitForEachOther` | One of 60 creations got no batch within the SDK's 20 s. | It runs alone. **The cause remains:** members admit whichever batch arrives when there is room, so a creation can lose every time while others proceed. |
+| `TestNewMachinesTakeTheNamesOfALostGroup` | The eleventh lookup got `overloaded`, with 14 nodes on less than 2 cores. | None. |
+
+`TestCallSucceedsAfterANATHasForgottenEveryConnection` passed 250 of 250 runs, 10 at once on the same 5 cores, in at most 1.6 s, and `TestAnyNodeServesAnyKeyInEveryProtocol` 60 of 60. Their earlier failures were **not reproduced**, and they are unchanged.
 
 ## Two false refusals of the product
 
