@@ -929,3 +929,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Expect no rejection for owner signatures that the credential has not signed" | `TestNoOwnerChangeLocksAKey` requires `permission_denied` with the outcome `unknown` from all 7 nodes for those, and the rejection once the credential has signed them. | It follows [the same rule](bug-stripped-owner-signature.md). The key must still be unchanged, and the early transfer stay void. |
 | "Change the passkey test to expect the wallet from a repeated Create" | The browser that created a wallet gets it again, without a second passkey. Another browser gets "already has the wallet". | It asserted the error of a [slow double click](bug-passkey-page-state.md). The refusal is still required. |
 | "Change a test helper: read a node's epochs without the read barrier" | `waitForEpochs` sends `Dilmun-Compared`, so a node answers from its own records, as it did before the barrier. | The same condition and timeout. Three tests of expiry call it without a quorum, which the barrier needs. |
+| "Change two tests: run those that need a minimum throughput alone" | `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` and `TestConcurrentBulkCreationsWaitForEachOther` run before the parallel tests, on all cores. | The same loads, limits and assertions, changed after [provoked failures](ci-on-slow-hosts.md#a-host-that-withholds-cpu-time). On a large machine they have more CPU time than before; the paused node keeps its 2 CPUs. |
