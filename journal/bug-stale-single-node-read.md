@@ -8,8 +8,8 @@ It was a documented limit. A model tester counted 59 of 7,284 such reads under f
 A caller that compares 4 members' records skips it with `Dilmun-Compared`, because one of those 4 has each acknowledged change. So the SDKs pay nothing, and keep their unconfirmed record without a quorum.
 Skipping it for `Dilmun-Direct` would have needed no header, but users send that one and trust a single answer. A second model reviewed the design.
 
-**Cost.** A caller that asks one node waits for one more round trip within the group, and gets no record without a quorum or from an unproven member. These waits share the limit of the lookups:
-from 2,048 pending requests on, the answer is `overloaded`, also for a change that has taken effect. A change that is not yet acknowledged may still appear on one node before another.
+**Cost.** A caller that asks one node waits for one more round trip within the group, and gets no record without a quorum or from an unproven member. These waits have [their own limit](bug-backlog-refuses-reads.md).
+A change that is not yet acknowledged may still appear on one node before another.
 
 On loopback, the median of one node's `GetKey` was 1.0, 1.1 and 1.7 ms before, and 3.3, 1.9 and 2.7 ms after, in alternating runs of 1,000 calls on 4 cores of a busy host. The SDK's was 4.5, 3.7 and 7.0 ms before, and 4.8, 3.5 and 6.3 ms after.
 

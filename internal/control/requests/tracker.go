@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// MaxPendingCount bounds the requests that wait at one member.
+	// MaxPendingCount bounds the reads that wait at one member's barrier, and separately its other requests.
 	MaxPendingCount = 4096
 	// A request fails once it is noQuorumTimeout old and has seen no quorum for
 	// quorumGrace, so that a member that stalls briefly fails no request.
@@ -122,16 +122,23 @@ func (t *Tracker) IsEmpty() bool { return len(t.requests) == 0 }
 // It reads only State, Topology and Now of view.
 func (t *Tracker) Submit(view *View, request *auth.Request, done func(Reply)) {
 	isCopy := slices.ContainsFunc(t.requests, func(pending *pendingRequest) bool { return bytes.Equal(pending.request.Signature, request.Signature) })
-	if len(t.requests) >= MaxPendingCount || t.exceedsLookupLimit(view, request) || !isCopy && t.exceedsCreationLimit(view, request) {
+	if t.exceedsPendingLimit(view, request) || !isCopy && t.exceedsCreationLimit(view, request) {
 		done(Reply{Err: apierror.New(apierror.Overloaded, "%d requests are waiting for the group's log", len(t.requests))})
 		return
 	}
 	t.requests = append(t.requests, &pendingRequest{request: request, done: done, submittedAt: view.Now, isCopy: isCopy})
 }
 
-// exceedsLookupLimit keeps the lookups that wait at the barrier from displacing changes.
-func (t *Tracker) exceedsLookupLimit(view *View, request *auth.Request) bool {
-	return len(t.requests) >= MaxPendingCount/2 && (request.Operation == auth.ListKeys || request.FindOnly && view.State.FindOutcome(request) == nil)
+// exceedsPendingLimit counts reads and other requests separately. A read needs no log entry, and one follows each
+// change through a single node, so a backlog of changes must not refuse it. Lookups get half, so that they displace no change.
+func (t *Tracker) exceedsPendingLimit(view *View, request *auth.Request) bool {
+	count := 0
+	for _, pending := range t.requests {
+		if (pending.request.Operation == auth.ListKeys) == (request.Operation == auth.ListKeys) {
+			count++
+		}
+	}
+	return count >= MaxPendingCount || count >= MaxPendingCount/2 && request.FindOnly && view.State.FindOutcome(request) == nil
 }
 
 // FailAll answers every pending request with err.
