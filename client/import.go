@@ -104,7 +104,7 @@ type ImportResult struct {
 type ImportOptions struct {
 	// OnProgress receives consecutive results, in order, with the index of the first. ImportKeys then returns none.
 	OnProgress func(firstIndex int, results []ImportResult)
-	// StallTimeout ends the call if no key gets a result for so long. The default is 20 s.
+	// StallTimeout ends the call if no key gets a result, or the answer to its first lookup, for so long. The default is 20 s.
 	StallTimeout time.Duration
 	// OnStall receives each retryable error while no key has got a result for 1 s, as when a member is down. Calls may overlap.
 	OnStall func(error)

@@ -43,7 +43,7 @@ type importer struct {
 	limits sync.Map
 	// hasOnlyNewKeys is true from a batch whose lookups found nothing until a creation finds a key. It only saves lookups.
 	hasOnlyNewKeys atomic.Bool
-	// progressTime is that of the last result, or of the start.
+	// progressTime is that of the last result or first lookup of a key, or of the start.
 	progressTime atomic.Pointer[time.Time]
 }
 
@@ -99,7 +99,7 @@ func (m *importer) importBatch(ctx context.Context, imports []*Import) ([]Import
 	}
 	for isFirstRound := true; len(tasks) > 0; isFirstRound = false {
 		if !isFirstRound || !m.hasOnlyNewKeys.Load() {
-			if err := m.findKeys(ctx, tasks); err != nil {
+			if err := m.findKeys(ctx, tasks, isFirstRound); err != nil {
 				return nil, err
 			}
 			m.hasOnlyNewKeys.Store(!slices.ContainsFunc(tasks, importTask.isDone))
@@ -112,7 +112,7 @@ func (m *importer) importBatch(ctx context.Context, imports []*Import) ([]Import
 	return results, nil
 }
 
-// waitForRetry returns err, unless a result has arrived within the stall timeout.
+// waitForRetry returns err, unless progressTime is within the stall timeout.
 func (m *importer) waitForRetry(ctx context.Context, err error, delay time.Duration) error {
 	if stallTime := time.Since(*m.progressTime.Load()); stallTime > m.options.StallTimeout {
 		return err
@@ -220,10 +220,16 @@ func (m *importer) setResult(task importTask, result ImportResult) {
 }
 
 // findKeys sets the result of each task, unless its label is unused.
-func (m *importer) findKeys(ctx context.Context, tasks []importTask) error {
+func (m *importer) findKeys(ctx context.Context, tasks []importTask, isFirstRound bool) error {
 	lookups := make([]importRequest, len(tasks))
 	for i, task := range tasks {
-		lookups[i] = importRequest{importTask: task, body: task.buildRequest(m.namespace), handleAnswer: func(key *Key, err error) error { return m.handleLookup(task, key, err) }}
+		lookups[i] = importRequest{importTask: task, body: task.buildRequest(m.namespace), handleAnswer: func(key *Key, err error) error {
+			// Under a rate limit, a batch's lookups alone can outlast the stall timeout. Later rounds do not count, because they may repeat without end.
+			if isFirstRound {
+				m.progressTime.Store(new(time.Now()))
+			}
+			return m.handleLookup(task, key, err)
+		}}
 		lookups[i].body.FindOnly = true
 	}
 	return m.sendRequests(ctx, lookups)
