@@ -10,6 +10,7 @@ Model testers found each of these on real processes.
 | A missing role was `retryable`, except in TypeScript. | Go also counted an unknown outcome. | Only the code counts. | `TestDeniedCreationIsNotRetryable` |
 
 **Cost.** Each use of `alias/SCHEME/LABEL` looks up the label `SCHEME/LABEL`, which needs that label's home group and counts against the rate limit. A key ID or `alias/LABEL` signs without a lookup.
+With one of 2 groups down, 4 of 10 cached aliases of the other group's keys failed, and none through the agent of release 82e9f125. That is a known issue: no answer is exact without that group.
 Caching the absence would be wrong as soon as that label is created. Refusing such labels at their creation would break programs that never use KMS, and leave the existing ones.
 
 `TestEveryOptionHasOneMeaningOnEveryPath` sends one table of calls through the Go SDK, a node's JSON, the agent, the KMS endpoint, TypeScript and the command line.

@@ -914,9 +914,9 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | --- | --- | --- |
 | eae339fb | `TestHealthyNodeExportsEverySeriesOfTheAlertRules` requires of the right side of a join only the labels of `group_left`, which the left side then need not have. | The joins were separate records before, with the same requirements. |
 | fc0300d5 | `TestEachDifferenceHasItsOwnApprovers` reads the approvers from `ListChanges`. | No assertion changed. |
-| 1ede5695 | `TestEmptyNamesAreAcceptedOutsideKeyDefinitions` no longer accepts an empty `namespace` in `ListKeys`. The independent checker compares a JSON error's `retryable` with its code alone. | Both asserted the former wrong behaviour. A new test requires the refusal, and the checker still repeats each unknown outcome. |
-| c12b9810 | The fixture test reads the lone member's record through `GetKey`, as an unconfirmed one. The placement mock publishes its keys to the ring. | One node gives no record without a quorum now. No assertion changed. |
-| "Change the KMS test to expect the exception of a pending deletion" | `Sign` must give `KMSInvalidStateException` there, instead of `DisabledException`. | It asserted the wrong exception. `TestSignReportsTheKeyStateAsKMSDoes` covers both. |
+| 1ede5695 | `TestEmptyNamesAreAcceptedOutsideKeyDefinitions` no longer accepts an empty `namespace` in `ListKeys`. The independent checker compares a JSON error's `retryable` with its code alone. | Both asserted the former wrong behaviour. A new test requires the refusal, and the checker still repeats each unknown outcome. A second model checked it. |
+| c12b9810 | The fixture test reads the lone member's record through `GetKey`, as an unconfirmed one. The placement mock publishes its keys to the ring. | One node gives no record without a quorum now. No assertion changed. A second model checked it. |
+| "Change the KMS test to expect the exception of a pending deletion" | `Sign` must give `KMSInvalidStateException` there, instead of `DisabledException`. | It asserted the wrong exception. `TestSignReportsTheKeyStateAsKMSDoes` covers both. A second model checked it. |
 | 863d65ee | `TestCorruptLogsThatWereMovedAsideAreNotMissing` reports its error twice before it expects the logs to be moved aside. | It asserted that one unexplained error discards two intact files. The same assertions follow, and `TestOneUnexplainedErrorDiscardsNoLog` covers the first error. A second model checked it. |
 | bd4ffb35 | The planted bug `trust-missing-witness` follows its line into the function `isWitnessed`. | The same condition. A second model checked it. |
 | e494b6b7 | Tests name the number of an entry as `EntryFormat`, and the store's format is compared with the barrier's. The fixtures of `format4` start without the new barrier. | No assertion is weaker. The power cuts of the migration now cover the fixture of format 5 too. |
