@@ -113,8 +113,12 @@ func (m *Member) findForeignReplacements(orders *topology.Topology) seat.Set {
 	return seat.Full.Filter(func(i seat.Index) bool {
 		order := orders.Groups[m.config.Group].Members[i].Replacement
 		checkpoint := m.topology.Groups[m.config.Group].Checkpoint
-		// An order that the checkpoint includes may have lost its roster.
-		if !order.IsPending(m.log.Roster.GetDecidedSerial(i)) || order.Roster.Version == 0 && checkpoint.Serials[i] < order.Serial {
+		if !order.IsPending(m.log.Roster.GetDecidedSerial(i)) {
+			return false
+		}
+		// An order that the checkpoint includes may have lost its roster. Any other needs only its own roster, because
+		// the log may have lost the checkpoint, which the operator moves only after the order is logged.
+		if checkpoint.Serials[i] < order.Serial && (order.Roster.Version == 0 || m.log.HasHadRoster(order.Roster)) {
 			return false
 		}
 		// The links before the checkpoint are deleted.
