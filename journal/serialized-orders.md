@@ -152,4 +152,4 @@ It was not built: the orders of earlier releases lack the request, so the presen
 - A withdrawal loses against a replacement that 4 members have signed. Its command then fails, and a second `--withdraw` reverses the replacement.
 - After a recovery or a move of the root, a revocation waits for a group that has never started, because the record of its start may be lost.
 - A move of the root discards a version that only the former root has, unless that returns first. [Terms now name what they supersede](superseded-terms.md).
-- A withdrawal, a recovery, or another directory's replacement that no log has when the operators change is dropped, and must be repeated.
+- A withdrawal, a recovery, or another directory's replacement that no log has when the operators change is dropped, and must be repeated. [The command now waits](bug-orders-discard-changes-silently.md) for each that it can see.

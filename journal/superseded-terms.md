@@ -29,8 +29,8 @@ It now replaces an uncertified term that conflicts with the manifest (`TestHostR
 
 ## What remains
 
-- A second move discards the other side's settings, addresses, CAs and added credentials. Its approvers see that it does, but not which.
-- If two roots have each enrolled other machines under one group number, the move keeps those of its base. A group has no identity but its number.
+- A second move discards the other side's settings, addresses, CAs and added credentials. The command [names each](bug-orders-discard-changes-silently.md).
+- If two roots have each enrolled other machines under one group number, a move can keep only those of its base, and needs `--discard-conflicts`.
 - A version that members have stored and no log has can still lose against a term. Its command has failed, because a revocation needs every group's log.
 - Within one term, only revocations and groups are compared. That matters only for a root that has lost its log.
 - A client that was given a refused `topology.json` keeps it until the fleet's version is higher, or it gets a new file.

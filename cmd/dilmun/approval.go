@@ -149,13 +149,17 @@ func (f operatorFlags) buildSet() (topology.OperatorSet, error) {
 	return operators, nil
 }
 
-type fleetSetOperatorsCommand struct{ operatorFlags }
+type fleetSetOperatorsCommand struct {
+	operatorFlags
+	Force bool `help:"Do not wait for the orders of a group without a quorum. The new operators must repeat each that the group has not logged."`
+}
 
 func (c *fleetSetOperatorsCommand) Run(ctx context.Context, session *operatorSession) error {
 	operators, err := c.buildSet()
 	if err != nil {
 		return err
 	}
+	session.Confirmation.IsForced = c.Force
 	if err := session.SetOperators(operators); err != nil {
 		return err
 	}

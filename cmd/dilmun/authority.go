@@ -18,7 +18,7 @@ import (
 type fleetReplaceCACommand struct{ rootFlag }
 
 func (c *fleetReplaceCACommand) Run(ctx context.Context, session *operatorSession) error {
-	if err := session.applyRootFlag(c.Root); err != nil {
+	if err := session.applyRootFlag(c.rootFlag); err != nil {
 		return err
 	}
 	err := session.ReplaceAuthority()

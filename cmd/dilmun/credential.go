@@ -176,7 +176,7 @@ func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) err
 	if profile.CredentialID == c.ID && (c.ID != topology.AdminCredentialID || session.Topology.Operators.IsZero()) {
 		return fmt.Errorf("%s uses credential %s; add another credential and name it in that profile first", app.Profile, c.ID)
 	}
-	if err := session.applyRootFlag(c.Root); err != nil {
+	if err := session.applyRootFlag(c.rootFlag); err != nil {
 		return err
 	}
 	result, text := c.describeRevocation(session.Topology)

@@ -104,7 +104,7 @@ func (c *nodeSetAddressCommand) Run(ctx context.Context, session *operatorSessio
 		return err
 	}
 	addresses := placement.GetAddresses()
-	if err := session.applyRootFlag(c.Root); err != nil {
+	if err := session.applyRootFlag(c.rootFlag); err != nil {
 		return err
 	}
 	if err := session.SetAddress(c.Node, placement); err != nil {

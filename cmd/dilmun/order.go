@@ -166,10 +166,16 @@ func (fleetPushCommand) Run(ctx context.Context, session *operatorSession) error
 // rootFlag lets an order that may be what the groups lack for a quorum do without one.
 type rootFlag struct {
 	Root *int `placeholder:"G" help:"Also move the root to group G, which may be the present one. The order then needs no certificate, as for 'fleet move-root'."`
+	discardFlag
+}
+
+type discardFlag struct {
+	DiscardConflicts bool `help:"Move the root although that drops a group, or the retirement of a CA, that only a conflicting topology has."`
 }
 
 // applyRootFlag warns of each group whose version the move cannot know.
-func (s *operatorSession) applyRootFlag(group *int) error {
+func (s *operatorSession) applyRootFlag(flags rootFlag) error {
+	group := flags.Root
 	if group == nil {
 		return nil
 	}
@@ -191,11 +197,14 @@ func (s *operatorSession) applyRootFlag(group *int) error {
 				fmt.Fprintf(os.Stderr, "dilmun: warning: the move discards credential %q, which only a conflicting topology has\n", credential.ID)
 			}
 		}
+		for _, difference := range s.ListDiscardedValues(conflicting) {
+			fmt.Fprintf(os.Stderr, "dilmun: warning: the move discards %s = %.64q of a conflicting topology\n", difference.Field, fmt.Sprint(difference.Old))
+		}
 	}
 	if s.Survey.HasLostGroupKey(*group) && !s.Survey.HasLostEveryGroupKey() {
 		fmt.Fprintf(os.Stderr, "dilmun: warning: group %d lacks the shares of its group key, so it can certify no later version\n", *group)
 	}
-	s.NextRootGroup = new(uint16(*group))
+	s.NextRootGroup, s.DiscardsConflicts = new(uint16(*group)), flags.DiscardConflicts
 	return nil
 }
 
@@ -213,11 +222,12 @@ func (s *operatorSession) checkRoot(group int) error {
 
 type fleetMoveRootCommand struct {
 	Group int `arg:"" help:"The group that certifies the versions of the topology from now on."`
+	discardFlag
 }
 
 func (c *fleetMoveRootCommand) Run(ctx context.Context, session *operatorSession) error {
 	session.Confirmation.NeedsRunningRoot = true
-	if err := session.applyRootFlag(&c.Group); err != nil {
+	if err := session.applyRootFlag(rootFlag{&c.Group, c.discardFlag}); err != nil {
 		return err
 	}
 	if err := session.MoveRoot(uint16(c.Group)); err != nil {

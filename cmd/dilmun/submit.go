@@ -50,7 +50,7 @@ func (s *operatorSession) repeatChecks(ctx context.Context, review *topology.Rev
 		}
 	}
 	return errors.Join(err, provision.MarkLost(s.Topology.Clone(), lostNodes), s.checkRecoveries(ctx), s.checkStopped(ctx, lostNodes),
-		s.checkShares(ctx, checkedNodes), s.checkLostShards(ctx, lostShards))
+		s.checkShares(ctx, checkedNodes), s.checkLostShards(ctx, lostShards), s.checkFormerLosses(ctx, review.Orders))
 }
 
 // isShareCheckWaived reports whether node is declared lost, or its replacement with the given serial skips the share check already.

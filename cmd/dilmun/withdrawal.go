@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
@@ -42,7 +43,36 @@ func (s *operatorSession) withdrawReplacements(ctx context.Context, nodes []int)
 	return s.withdrawPendingOrders(ctx, nodes...)
 }
 
+// fetchFormerLosses returns the nodes whose former machine is declared lost in a log that lacks the replacement of its group.
+func (s *operatorSession) fetchFormerLosses(ctx context.Context) []int {
+	former, nodes := s.RestoreFormerAddresses()
+	if len(nodes) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(ordering.FetchLoggedLosses(ctx, s.sdk, s.Topology, former), func(node int) bool { return !slices.Contains(nodes, node) })
+}
+
+// checkFormerLosses returns an error if a withdrawal in orders readmits one of fetchFormerLosses.
+func (s *operatorSession) checkFormerLosses(ctx context.Context, orders []topology.Order) error {
+	readmissions := slices.DeleteFunc(slices.Clone(orders), func(order topology.Order) bool {
+		return order.Kind != topology.OrderReplacement || !order.Replacement.IsWithdrawn || order.Lost
+	})
+	if len(readmissions) == 0 {
+		return nil
+	}
+	lostNodes := s.fetchFormerLosses(ctx)
+	for _, order := range readmissions {
+		if slices.Contains(lostNodes, order.GetNode()) {
+			return fmt.Errorf("the former machine of node %d is declared lost, which this withdrawal would undo; repeat `dilmun node replace --withdraw`", order.GetNode())
+		}
+	}
+	return nil
+}
+
 func (s *operatorSession) withdrawPendingOrders(ctx context.Context, nodes ...int) error {
+	for _, node := range s.fetchFormerLosses(ctx) {
+		s.Manifest.Nodes[node].Replaced.WasLost = true
+	}
 	if err := s.CombineOrders(func() (err error) {
 		for _, node := range nodes {
 			err = errors.Join(err, s.WithdrawReplacement(node))

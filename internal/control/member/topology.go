@@ -245,6 +245,9 @@ func (m *Member) SyncTopology() (topology.Receipt, error) {
 	if m.replica != nil {
 		groupKey, _ := m.state.FindGroupKey()
 		receipt.GroupKey = groupKey.PublicKey
+		if logged := m.state.GetLoggedTopology(); logged != nil {
+			receipt.LostSeats = seat.Full.Filter(func(i seat.Index) bool { return logged.Groups[m.config.Group].Members[i].Lost })
+		}
 	}
 	if m.isConfirmed() && m.getRefusal() == "" {
 		receipt.IsProven, receipt.IsCurrent, receipt.GroupStarts = true, m.getOwnStatus().State == StateCurrent && !m.shareStore.HasMissing(), m.state.GetGroupStarts()

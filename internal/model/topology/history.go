@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // This file has the rules by which no body undoes what its author has not seen. A term needs no certificate,
@@ -136,12 +137,29 @@ func (s *Signed) ListRevokedBy(conflicting *Signed) (ids []string) {
 	return ids
 }
 
+// IsOtherEnrollment reports whether two roots have added g and other under one number. A group has no identity, so this compares what two versions of it
+// share: a checkpoint or, because only the last ones are recorded, an address.
+func (g *Group) IsOtherEnrollment(other *Group) bool {
+	if !g.RecordsStart || !other.RecordsStart {
+		return false
+	}
+	digests := append(slices.Clone(g.EarlierCheckpoints), g.Checkpoint.ComputeDigest())
+	if slices.Contains(digests, other.Checkpoint.ComputeDigest()) || slices.ContainsFunc(other.EarlierCheckpoints, func(digest roster.Key) bool { return slices.Contains(digests, digest) }) {
+		return false
+	}
+	isComplete := max(len(g.EarlierCheckpoints), len(other.EarlierCheckpoints)) < maxEarlierCheckpointCount
+	return isComplete || seat.Full.Filter(func(i seat.Index) bool { return g.Members[i].PeerAddress == other.Members[i].PeerAddress }) == 0
+}
+
 // KeepChangesOf gives t, the successor of base, those changes of the discarded body conflicting that no order may undo: added groups,
 // orders for groups, and revocations. It marks each credential that stays although conflicting lacks it, so call it after StartTerm.
 func (t *Topology) KeepChangesOf(base, conflicting *Signed) {
 	t.Groups = append(t.Groups, conflicting.Groups[min(len(t.Groups), len(conflicting.Groups)):]...)
 	for group := range conflicting.Groups {
-		t.Groups[group].KeepOrders(&conflicting.Groups[group])
+		// The orders for another enrollment would give this group's shares to machines of that one.
+		if kept, other := &t.Groups[group], &conflicting.Groups[group]; !kept.IsOtherEnrollment(other) {
+			kept.KeepOrders(other)
+		}
 	}
 	t.RemoveCredentials(base.ListRevokedBy(conflicting)...)
 	valid := indexCredentials(conflicting.Credentials)

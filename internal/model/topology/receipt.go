@@ -46,6 +46,8 @@ type OrderStatus struct {
 	LacksGroupKeyShare bool `cbor:"10,keyasint,omitempty"`
 	// ReplacedKeys holds, by seat, the log's records of its last replacements.
 	ReplacedKeys [seat.Count][]ReplacedKey `cbor:"20,keyasint,omitzero"`
+	// LostSeats are declared lost in the log's document. A member reports them also without Receipt.IsProven.
+	LostSeats seat.Set `cbor:"21,keyasint,omitempty"`
 }
 
 // MaxFormerMachineCount is the number of a seat's last machines that can get it back.

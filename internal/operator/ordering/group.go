@@ -34,7 +34,8 @@ type Confirmation struct {
 	Groups []int `json:"groups,omitempty"`
 	// Kind is that of such an order. Without a quorum, the answering members confirm an admission or a declaration by storing it.
 	Kind topology.OrderKind `json:"kind,omitempty"`
-	// IsForced marks a replacement that is submitted although fewer than 4 other members are known to hold shares.
+	// IsForced marks a replacement that is submitted although fewer than 4 other members are known to hold shares,
+	// or a handover that does not wait for the orders of a group without a quorum.
 	IsForced bool `json:"forced,omitempty"`
 }
 

@@ -278,7 +278,7 @@ func (o *Operator) SetOperators(operators topology.OperatorSet) error {
 }
 
 // CheckUnloggedOrders returns an error if a change of the operators would drop a replacement, a withdrawal or a recovery, because a log takes no order of former operators.
-// It skips the other orders of a group without a quorum, which may be logged already, and must not delay the replacement of a stolen key in the other groups.
+// Confirmation.IsForced skips the withdrawals and recoveries of a group without a quorum, which must not delay the replacement of a stolen key in the other groups.
 func (o *Operator) CheckUnloggedOrders() error {
 	if o.Survey == nil {
 		return nil
@@ -289,8 +289,13 @@ func (o *Operator) CheckUnloggedOrders() error {
 		}
 	}
 	for _, order := range o.Topology.Orders {
-		if order.ConcernsClients() && o.Survey.IsWaiting(&order) {
+		switch {
+		case !order.ConcernsClients() || o.Survey.IsLogged(&order):
+		case o.Survey.IsWaiting(&order):
 			return fmt.Errorf("group %d has not logged this order, which the new operators would have to repeat; run `dilmun fleet push` first: %s", order.Group, order.Describe())
+		case !o.Confirmation.IsForced:
+			return fmt.Errorf("group %d has no quorum that confirms this order, which the new operators may have to repeat; "+
+				"run `dilmun fleet push` once it has one, or add --force to `dilmun fleet set-operators`: %s", order.Group, order.Describe())
 		}
 	}
 	return nil

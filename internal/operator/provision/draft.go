@@ -64,7 +64,7 @@ func (o *Operator) linkDraft(base *topology.Signed, next *topology.Topology) err
 	}
 	if o.NextRootGroup != nil {
 		supersedeBodies(base, next, *o.NextRootGroup, o.ListConflictingBodies())
-		return nil
+		return o.checkDiscardedChanges(next)
 	}
 	if err := o.checkConflict(); err != nil {
 		return err

@@ -51,6 +51,8 @@ type Operator struct {
 	Confirmation ordering.Confirmation
 	// NextRootGroup, unless it is nil, makes the order start a term, so that it needs no quorum.
 	NextRootGroup *uint16
+	// DiscardsConflicts lets that term drop a group or a CA's retirement that only a conflicting body has.
+	DiscardsConflicts bool
 	// NewOrders are in Topology, which is not saved until FollowSurvey learns that members have stored them.
 	NewOrders []topology.SignedOrder
 

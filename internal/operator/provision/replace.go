@@ -3,6 +3,7 @@ package provision
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -124,6 +125,22 @@ func (o *Operator) WithdrawReplacement(node int) error {
 		entry.applyTo(member)
 		return nil
 	})
+}
+
+// RestoreFormerAddresses returns a copy of the topology with the addresses of the former machines, and the nodes, of the unconfirmed replacements that only the body has.
+// Such a body covers the declarations for those machines, also the ones that its author has not seen.
+func (o *Operator) RestoreFormerAddresses() (former *topology.Topology, nodes []int) {
+	former = o.Topology.Clone()
+	for node := range o.GetEnrolledCount() {
+		isOrder := slices.ContainsFunc(o.Topology.Orders, func(order topology.SignedOrder) bool {
+			return order.Kind == topology.OrderReplacement && order.GetNode() == node
+		})
+		if replaced := o.Manifest.Nodes[node].Replaced; replaced != nil && !isOrder {
+			replaced.applyTo(former.GetMember(node))
+			nodes = append(nodes, node)
+		}
+	}
+	return former, nodes
 }
 
 func (o *Operator) updateReplacement(node int, change func(*topology.Member) error) error {
