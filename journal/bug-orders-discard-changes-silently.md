@@ -27,6 +27,7 @@ A key ID contains its group's number, so no move can keep both groups. Nodes do 
 **Cause.** The body of `--lost-group` covers every declaration for the former machines, also one that its directory has never seen.
 
 **Fix.** The former machines cannot log that body, so their log still has the declaration. Their receipts report it, and the withdrawal keeps the node lost. The submission asks again.
+That needs a former machine that answers and has logged the declaration.
 
 | rejected option | why |
 | --- | --- |
