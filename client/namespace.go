@@ -20,9 +20,6 @@ type defaultNamespace struct {
 	isExplicit bool
 	// nextVersion is 0 unless the profile's topology lacks the credential. It is then the version of the order that follows that topology.
 	nextVersion uint64
-	// mayPrecedeApproval means that nextVersion is set in a fleet with several operators, where the earlier releases
-	// wrote a profile before the approval of its credential. Any namespace may have been that credential's only one.
-	mayPrecedeApproval bool
 	// needsTopology is true until the client has compared an inferred name with the nodes' topology. "default"
 	// needs no comparison, because the nodes refuse it for a credential whose only namespace is another.
 	needsTopology atomic.Bool
@@ -44,7 +41,7 @@ func (d *defaultNamespace) readProfile(profile *Profile, signed *topology.Signed
 	}
 	credential := signed.FindCredential(profile.CredentialID)
 	if d.name = normalizeNamespace(credential.GetOnlyNamespace()); credential == nil {
-		d.nextVersion, d.mayPrecedeApproval = signed.DraftSuccessor().Version, !signed.Operators.IsZero()
+		d.nextVersion = signed.DraftSuccessor().Version
 	}
 	d.needsTopology.Store(d.name != "" || credential == nil)
 }
@@ -54,11 +51,14 @@ func (d *defaultNamespace) selectName(credential *topology.Credential) (name str
 	switch present := normalizeNamespace(credential.GetOnlyNamespace()); {
 	case d.isExplicit || credential == nil:
 		return d.name, true
+	// The profile's topology shows nothing then, because it may have been replaced since the earlier authorization.
+	case credential.FirstNamespace != "":
+		return d.name, false
 	// The profile was written for this authorization. A later one of the same ID has a higher AddedVersion.
 	case d.nextVersion != 0 && credential.AddedVersion <= d.nextVersion:
 		return present, true
 	default:
-		return d.name, present == d.name && !d.mayPrecedeApproval
+		return d.name, present == d.name
 	}
 }
 

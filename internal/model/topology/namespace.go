@@ -59,3 +59,8 @@ func (c *Credential) validateNamespaces() error {
 	}
 	return nil
 }
+
+// ListApprovedCredentials includes those that single operators have revoked since the body was approved.
+func (s *Signed) ListApprovedCredentials() []Credential {
+	return slices.Concat(s.Credentials, s.revoked)
+}

@@ -42,6 +42,7 @@ func (o *Operator) updateTopology(change func(*topology.Topology) error, orders 
 	if err != nil {
 		return err
 	}
+	o.recordFirstNamespaces()
 	if err := change(next); err != nil || o.NextRootGroup == nil && reflect.DeepEqual(next, base.DraftSuccessor()) {
 		return err
 	}

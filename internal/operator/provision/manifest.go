@@ -173,6 +173,8 @@ type Manifest struct {
 	WithdrawnMachines map[int]FormerMachine `json:"withdrawn_machines,omitempty"`
 	// RevokedCredentials lists the IDs that were revoked and not added again.
 	RevokedCredentials []string `json:"revoked_credentials,omitempty"`
+	// FirstNamespaces holds, by credential ID, the default namespace of the first authorization that an order of this directory has followed.
+	FirstNamespaces map[string]string `json:"first_namespaces,omitempty"`
 	// DiscardedCredentials lists the public keys that this directory's replaced proposals would have added, so that those can be repeated.
 	DiscardedCredentials []roster.Key `json:"discarded_credentials,omitempty"`
 	// ReplacedStatusKeys lists the keys that an order has replaced as the status key. No later order takes one from admin.key.

@@ -107,6 +107,16 @@ func getDefaultNamespace(credential *topology.Credential) string {
 	return cmp.Or(credential.GetOnlyNamespace(), topology.DefaultNamespace)
 }
 
+// recordFirstNamespaces precedes each order, because a revoked credential leaves no trace in the next body.
+func (o *Operator) recordFirstNamespaces() {
+	if o.Manifest.FirstNamespaces == nil {
+		o.Manifest.FirstNamespaces = map[string]string{}
+	}
+	for _, credential := range o.Topology.ListApprovedCredentials() {
+		o.Manifest.FirstNamespaces[credential.ID] = cmp.Or(o.Manifest.FirstNamespaces[credential.ID], credential.FirstNamespace, getDefaultNamespace(&credential))
+	}
+}
+
 // updateProfileNamespace does not use client.LoadProfile, which makes the file names absolute.
 func updateProfileNamespace(directory, namespace string) error {
 	text, err := inputfile.ReadText(GetProfilePath(directory), inputfile.MaxSize)
@@ -170,8 +180,11 @@ func (o *Operator) authorizeCredential(credential topology.Credential) error {
 	return o.updateTopology(func(t *topology.Topology) error {
 		if existing := t.FindCredential(credential.ID); existing == nil {
 			credential.AddedVersion = t.Version
+			if first := o.Manifest.FirstNamespaces[credential.ID]; first != getDefaultNamespace(&credential) {
+				credential.FirstNamespace = first
+			}
 			t.Credentials = append(t.Credentials, credential)
-		} else if credential.AddedVersion, credential.KeptVersion = existing.AddedVersion, existing.KeptVersion; !reflect.DeepEqual(*existing, credential) {
+		} else if credential.AddedVersion, credential.KeptVersion, credential.FirstNamespace = existing.AddedVersion, existing.KeptVersion, existing.FirstNamespace; !reflect.DeepEqual(*existing, credential) {
 			return fmt.Errorf("credential %q exists with another key, roles or rate limit; choose another ID", credential.ID)
 		}
 		o.Manifest.DiscardedCredentials = slices.DeleteFunc(o.Manifest.DiscardedCredentials, func(key roster.Key) bool { return key == credential.PublicKey })
