@@ -16,6 +16,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestImportedAccountKeepsItsXpub(t *testing.T) {
@@ -78,6 +79,9 @@ func TestBulkImportStaysWithinTheLimitsOfRequests(t *testing.T) {
 	}
 
 	t.Run("one group gets more keys than a reservation has", func(t *testing.T) {
+		if testenv.HasRaceDetector() {
+			t.Skip("with the race detector, 2,048 imports take more than 1,600 s of CPU time")
+		}
 		importKeys(t, openClient(t, client.Options{}), 2*auth.MaxCreateCount, func(*client.ImportInput) {})
 	})
 	t.Run("large owners in JSON", func(t *testing.T) {
