@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -429,18 +430,21 @@ func TestECDSACloseErasesSetups(t *testing.T) {
 	})
 }
 
-// This test runs on real workers for the race detector, so it asserts no latency.
+// This test runs on real workers for the race detector. Its clock is virtual, so no deadline depends on the machine's speed.
 func TestECDSAConcurrentSigningAndRefresh(t *testing.T) {
 	for _, members := range []seat.Set{signingtest.FirstSigners, seat.Full} {
-		signConcurrently(t, members)
+		synctest.Test(t, func(t *testing.T) { signConcurrently(t, members) })
 	}
 }
 
 func signConcurrently(t *testing.T, members seat.Set) {
+	// Each step of the refresh starts at the instant of message deliveries, so it runs concurrently with their tasks.
+	const linkDelay, stepInterval = 10 * time.Millisecond, 10 * time.Millisecond
 	clock := scheduler.StartWorkerPool()
 	defer clock.StopWorkers()
 	g := signingtest.StartGroup(t, nil, clock, func(g *signingtest.Group) {
 		g.Protocols = append(g.Protocols, RegisterECDSA)
+		g.SetDelay(linkDelay)
 		g.Intercept = func(e *signingtest.Envelope) bool {
 			return members.Has(e.From) && members.Has(e.To)
 		}
@@ -460,6 +464,8 @@ func signConcurrently(t *testing.T, members seat.Set) {
 					} else if time.Now().After(deadline) {
 						t.Error(err)
 						return
+					} else {
+						time.Sleep(linkDelay) // The virtual clock advances only while all goroutines wait.
 					}
 				}
 			})
@@ -467,7 +473,7 @@ func signConcurrently(t *testing.T, members seat.Set) {
 		clients.Wait()
 	}
 	signRequests(1)
-	epoch := g.Shards[keyid.ECDSA].DealEpoch()
+	epoch, refreshStart := g.Shards[keyid.ECDSA].DealEpoch(), time.Now()
 	var refresh sync.WaitGroup
 	refresh.Go(func() {
 		for _, step := range []func(*keyring.Ring, seat.Index){
@@ -476,11 +482,12 @@ func signConcurrently(t *testing.T, members seat.Set) {
 		} {
 			for index := range members.All() {
 				step(g.Rings[index], index)
-				time.Sleep(10 * time.Millisecond)
+				time.Sleep(stepInterval)
 			}
 		}
 	})
 	signRequests(8)
+	require.GreaterOrEqual(t, time.Since(refreshStart), time.Duration(2*members.GetSize())*stepInterval, "the signatures span the refresh")
 	refresh.Wait()
 	signRequests(1)
 	require.Zero(t, g.CountFaults())
