@@ -110,6 +110,9 @@ func writeReport(input io.Reader, output io.Writer) (hasPassed bool, err error) 
 		case e.Action == "skip" && e.Test == "":
 			delete(results, e.Package)
 			continue
+		case e.Action == "skip":
+			// A failed package prints the output of its unfinished tests, in which these would hide the failure.
+			delete(outputs, id)
 		case e.Action == "output":
 			if current.addEvent(e); crashPattern.MatchString(e.Output) {
 				fmt.Fprintf(output, "%s %s: %s", e.Package, e.Test, e.Output)
