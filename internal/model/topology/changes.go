@@ -96,7 +96,7 @@ func (t *Topology) hasCredential(credential *Credential) bool {
 	return present != nil && present.AddedVersion == credential.AddedVersion
 }
 
-// addBody attributes to a body neither the versions before it, nor the orders for groups that it covers.
+// addBody attributes to a body neither the versions before it, nor the revocations and the orders for groups that it covers.
 func (l *changeList) addBody() {
 	previous, firstIndex := l.reached, len(l.changes)
 	l.reached = l.buildBody(previous)
@@ -106,12 +106,17 @@ func (l *changeList) addBody() {
 	if !hasParent {
 		own, previousVersion = summary, previous.Version
 	} else if !previous.Operators.IsZero() {
-		// A removal may be a single operator's revocation that the body covers, so it has that identity.
 		for _, credential := range slices.Clone(previous.Credentials) {
-			if !l.reached.hasCredential(&credential) {
-				l.addRemoval(previousVersion, version, &credential, approvers)
-				previous.RemoveCredentials(credential.ID)
+			if l.reached.hasCredential(&credential) {
+				continue
 			}
+			cause := summary
+			if !slices.Contains(l.CoveredRevocations, credential.ID) {
+				// A single operator may have revoked it concurrently, so the removal has that identity.
+				cause = l.identifyRemoval(&credential, approvers)
+			}
+			l.addRemoval(previousVersion, version, &credential, cause)
+			previous.RemoveCredentials(credential.ID)
 		}
 	}
 	coveredPrefixes := listCoveredPrefixes(previous, l.reached)
@@ -150,17 +155,20 @@ func listCoveredPrefixes(previous, body *Topology) map[string]bool {
 	return prefixes
 }
 
-func (l *changeList) addRemoval(previousVersion, version uint64, credential *Credential, approvers []string) {
+func (l *changeList) identifyRemoval(credential *Credential, approvers []string) Cause {
 	digest := l.digestRevocation(credential)
-	l.addDifferences(previousVersion, version, Cause{OrderID: hex.EncodeToString(digest[:8]), Approvers: approvers},
-		Difference{Field: "credentials." + credential.ID, Old: convertToObject(credential)})
+	return Cause{OrderID: hex.EncodeToString(digest[:8]), Approvers: approvers}
+}
+
+func (l *changeList) addRemoval(previousVersion, version uint64, credential *Credential, cause Cause) {
+	l.addDifferences(previousVersion, version, cause, Difference{Field: "credentials." + credential.ID, Old: convertToObject(credential)})
 }
 
 func (l *changeList) addRevocations() {
 	// applyRevocations has filled revoked in this sequence.
 	for i, order := range slices.Concat(l.envelope.ChainedRevocations, l.envelope.Revocations) {
 		if credential := &l.revoked[i]; l.reached.hasCredential(credential) {
-			l.addRemoval(l.reached.Version, l.reached.Version+1, credential, l.envelope.Chain.findNames(order.PublicKey))
+			l.addRemoval(l.reached.Version, l.reached.Version+1, credential, l.identifyRemoval(credential, l.envelope.Chain.findNames(order.PublicKey)))
 			l.reached.RemoveCredentials(credential.ID)
 			l.reached.Version++
 		}

@@ -43,6 +43,9 @@ type Topology struct {
 	Settings    Settings     `json:"settings"`
 	Groups      []Group      `json:"groups"`
 	Credentials []Credential `json:"credentials"`
+	// CoveredRevocations has the IDs of the credentials that single operators have revoked since Parent. Only the audit log reads it.
+	// It is nil up to release 82e9f125. Clones share it.
+	CoveredRevocations []string `json:"covered_revocations,omitempty"`
 	// StatusKey is the operator directory's key. It may read the status as AdminCredentialID
 	// after that credential is revoked, because orders depend on the status.
 	StatusKey roster.Key `json:"status_key,omitzero"`

@@ -1,7 +1,6 @@
 package auditquery
 
 import (
-	"cmp"
 	"encoding/json/v2"
 	"slices"
 )
@@ -40,30 +39,19 @@ func markEarlierSummaries(all []*orderLine) {
 	}
 }
 
-// selectEarlierLines identifies an order by its change, and by the number of equal changes before it in the same directory. It omits one that also has a line with an order_id.
+// selectEarlierLines identifies an order by its change, and by the number of equal changes before it in the same directory.
+// If the order also has a line with an order_id, it only gives that line its time.
 func selectEarlierLines(all []*orderLine) (selected []line) {
-	type occurrence struct {
-		lineCopy
-		line *orderLine
-	}
 	occurrences := map[digest][]occurrence{}
 	for _, l := range all {
-		// Concurrent revocations take their versions in any sequence, and no credential is removed twice.
-		version := l.Version
-		if l.isRemoval() {
-			version = 0
-		}
-		if id := computeDigest(l.Field, l.Old, l.New, version); !l.IsSummary {
+		if id := computeDigest(l.Field, l.Old, l.New, l.Version); !l.IsSummary {
 			for _, location := range l.copies {
 				occurrences[id] = append(occurrences[id], occurrence{location, l})
 			}
 		}
 	}
 	for _, equal := range occurrences {
-		slices.SortFunc(equal, func(a, b occurrence) int {
-			return cmp.Or(cmp.Compare(a.directory, b.directory), cmp.Compare(a.sequence, b.sequence), a.time.Compare(b.time))
-		})
-		equal = slices.CompactFunc(equal, func(a, b occurrence) bool { return a.directory == b.directory && a.sequence == b.sequence })
+		equal = sortOccurrences(equal)
 		// A node that has missed an order gives the next one too low a number, so the highest counts.
 		counts, earliest, numbers := map[string]int{}, map[int]occurrence{}, map[string]int{}
 		for _, next := range equal {
@@ -72,6 +60,11 @@ func selectEarlierLines(all []*orderLine) (selected []line) {
 				numbers[next.line.OrderID] = max(numbers[next.line.OrderID], number)
 			} else if first, isFound := earliest[number]; !isFound || next.time.Before(first.time) {
 				earliest[number] = next
+			}
+		}
+		for _, next := range equal {
+			if first, isFound := earliest[numbers[next.line.OrderID]]; isFound && first.time.Before(next.line.line.Time) {
+				next.line.line.Time, next.line.line.Sequence = first.time, first.sequence
 			}
 		}
 		for _, number := range numbers {

@@ -28,16 +28,20 @@ func listIncreases(all []*orderLine) map[string][]increase {
 			}
 		}
 		addIncrease(topology.VersionField, l.PreviousVersion, l.Version)
-		l.visitValues(func(field string, old, value jsontext.Value) {
-			if strings.HasSuffix(field, "serial") {
-				// An absent serial is 0.
-				from, _ := strconv.ParseUint(string(old), 10, 64)
-				to, _ := strconv.ParseUint(string(value), 10, 64)
-				addIncrease(field, from, to)
-			}
-		})
+		l.visitSerials(addIncrease)
 	}
 	return increases
+}
+
+func (f *orderFields) visitSerials(visit func(field string, from, to uint64)) {
+	f.visitValues(func(field string, old, value jsontext.Value) {
+		if strings.HasSuffix(field, "serial") {
+			// An absent serial is 0.
+			from, _ := strconv.ParseUint(string(old), 10, 64)
+			to, _ := strconv.ParseUint(string(value), 10, 64)
+			visit(field, from, to)
+		}
+	})
 }
 
 // reportMissingOrders names each range of a counter that the files span, and that no line of an order covers. So it also finds orders that cancel each other.

@@ -89,9 +89,12 @@ func compareLines(a, b line) int {
 // buildSeries returns one line per order and field, and the summaries that no such line explains. It reports the orders that are missing.
 func (h *orderHistory) buildSeries() *series {
 	all := slices.SortedFunc(maps.Values(h.lines), func(a, b *orderLine) int { return compareLines(a.line, b.line) })
+	all = removeRollbacks(all)
 	markEarlierSummaries(all)
 	h.reportMissingOrders(all)
-	lines := slices.Concat(selectIdentifiedLines(all), selectEarlierLines(all), h.selectSummaries(all))
+	all = removeLaterRemovals(all)
+	earlierLines := selectEarlierLines(all)
+	lines := slices.Concat(earlierLines, selectIdentifiedLines(all), h.selectSummaries(all))
 	slices.SortFunc(lines, compareLines)
 	result := &series{lines: lines, batches: make(chan []line)}
 	close(result.batches)
@@ -102,19 +105,39 @@ func (f *orderFields) isRemoval() bool {
 	return strings.HasPrefix(f.Field, "credentials.") && f.Old.Kind() == '{' && f.New.Kind() == 'n'
 }
 
+// identifyRemoval tells a removed credential from another with its ID, in the lines of every release.
+func (f *orderFields) identifyRemoval() digest {
+	var credential map[string]jsontext.Value
+	_ = json.Unmarshal(f.Old, &credential) // isRemoval has checked that Old is an object.
+	return computeDigest(f.Field, string(credential["public_key"]), string(credential["added_version"]))
+}
+
+// removeLaterRemovals keeps the lines of a removal that have its lowest version. A version of an earlier release
+// does not name the revocations that it covers, so a node that has missed one records that version's approvers.
+func removeLaterRemovals(all []*orderLine) []*orderLine {
+	firstVersions := map[digest]uint64{}
+	for _, l := range all {
+		if l.isRemoval() && !l.IsSummary {
+			id := l.identifyRemoval()
+			firstVersions[id] = min(cmp.Or(firstVersions[id], l.Version), l.Version)
+		}
+	}
+	return slices.DeleteFunc(all, func(l *orderLine) bool {
+		return l.isRemoval() && !l.IsSummary && l.Version > firstVersions[l.identifyRemoval()]
+	})
+}
+
 // selectIdentifiedLines omits the version under which a node has adopted an order, which differs. It joins
 // no lines with other values or approvers, so a false line stands beside the true one.
 func selectIdentifiedLines(all []*orderLine) (selected []line) {
-	// A node that has missed a single operator's revocation learns of it from a later version, with other approvers.
-	firstVersions, hasFields := map[string]uint64{}, map[string]bool{}
+	hasFields := map[string]bool{}
 	for _, l := range all {
-		firstVersions[l.OrderID] = min(cmp.Or(firstVersions[l.OrderID], l.Version), l.Version)
 		hasFields[l.OrderID] = hasFields[l.OrderID] || l.Field != topology.VersionField
 	}
 	isSelected := map[digest]bool{}
 	for _, l := range all {
 		id := computeDigest(l.OrderID, l.Field, l.Old, l.New, l.Approvers)
-		if l.OrderID == "" || isSelected[id] || l.isRemoval() && l.Version > firstVersions[l.OrderID] || l.Field == topology.VersionField && hasFields[l.OrderID] {
+		if l.OrderID == "" || isSelected[id] || l.Field == topology.VersionField && hasFields[l.OrderID] {
 			continue
 		}
 		selected, isSelected[id] = append(selected, l.line), true
@@ -126,10 +149,11 @@ func selectIdentifiedLines(all []*orderLine) (selected []line) {
 func (h *orderHistory) selectSummaries(all []*orderLine) (selected []line) {
 	isSet := map[digest]bool{}
 	addValues := func(l *orderLine) (isNew bool) {
-		l.visitValues(func(field string, _, value jsontext.Value) {
-			id := computeDigest(field, value)
-			isNew, isSet[id] = isNew || !isSet[id], true
-		})
+		addValue := func(id digest) { isNew, isSet[id] = isNew || !isSet[id], true }
+		l.visitValues(func(field string, _, value jsontext.Value) { addValue(computeDigest(field, value)) })
+		if l.isRemoval() {
+			addValue(l.identifyRemoval())
+		}
 		return isNew
 	}
 	for _, l := range all {
