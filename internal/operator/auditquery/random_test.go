@@ -256,10 +256,6 @@ func TestQueryOfAnyNodeInventsNothingAndReportsWhatItLacks(t *testing.T) {
 			missing := slices.Clone(expected)
 			for _, description := range actual {
 				index := slices.Index(missing, description)
-				// A node that has missed a revocation names those who approved the next version without the credential.
-				if start, _, isRemoval := strings.Cut(description, " false "); index < 0 && isRemoval && strings.HasPrefix(start, "credentials.") {
-					index = slices.IndexFunc(missing, func(other string) bool { return strings.HasPrefix(other, start+" false ") })
-				}
 				require.GreaterOrEqual(t, index, 0, "seed %d, node %q: nobody has ordered %s", seed, node, description)
 				missing = slices.Delete(missing, index, index+1)
 			}
@@ -273,7 +269,10 @@ func TestQueryOfAnyNodeInventsNothingAndReportsWhatItLacks(t *testing.T) {
 				}
 				// The query of one node reports the other group's files as missing.
 				if node == "" || expectedGap == "raised version" {
-					require.Contains(t, strings.Join(gaps, "\n"), expectedGap, "seed %d, node %q: the query lacks %s", seed, node, description)
+					if strings.HasPrefix(description, "credentials.") && strings.Contains(description, " false ") {
+						expectedGap += "|changed " + field
+					}
+					require.Regexp(t, expectedGap, strings.Join(gaps, "\n"), "seed %d, node %q: the query lacks %s", seed, node, description)
 				}
 			}
 		}
