@@ -912,8 +912,8 @@ A model that wrote none of them read the removed lines, and found no assertion c
 
 | commit | change | verdict |
 | --- | --- | --- |
-| eae339fb | `TestHealthyNodeExportsEverySeriesOfTheAlertRules` requires of the right side of a join only the labels of `group_left`, which the left side then need not have. | The joins were separate records before, with the same requirements. |
-| fc0300d5 | `TestEachDifferenceHasItsOwnApprovers` reads the approvers from `ListChanges`. | No assertion changed. |
+| eae339fb | `TestHealthyNodeExportsEverySeriesOfTheAlertRules` requires of the right side of a join only the labels of `group_left`, which the left side then need not have. | The joins were separate records before, with the same requirements. A second model checked it. |
+| fc0300d5 | `TestEachDifferenceHasItsOwnApprovers` reads the approvers from `ListChanges`. | No assertion changed. A second model checked it. |
 | 1ede5695 | `TestEmptyNamesAreAcceptedOutsideKeyDefinitions` no longer accepts an empty `namespace` in `ListKeys`. The independent checker compares a JSON error's `retryable` with its code alone. | Both asserted the former wrong behaviour. A new test requires the refusal, and the checker still repeats each unknown outcome. A second model checked it. |
 | c12b9810 | The fixture test reads the lone member's record through `GetKey`, as an unconfirmed one. The placement mock publishes its keys to the ring. | One node gives no record without a quorum now. No assertion changed. A second model checked it. |
 | "Change the KMS test to expect the exception of a pending deletion" | `Sign` must give `KMSInvalidStateException` there, instead of `DisabledException`. | It asserted the wrong exception. `TestSignReportsTheKeyStateAsKMSDoes` covers both. A second model checked it. |
@@ -927,6 +927,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change a test: log its topology with fewer groups under the rules of format 5" | The setup of `TestLabelThatAnUnpushedGroupForwardedKeepsItsKey` applies that one entry under the earlier rules. | Format 6 refuses a topology with fewer groups. The state after the entry, the later steps and the assertions are the same. |
 | "Change CI: run no step with deadlines beside one that keeps all cores busy" | The CPU-bound steps run first, together. The real-time packages run beside the two end-to-end lanes. | The same steps and assertions, with [less load beside those that have deadlines](ci-on-slow-hosts.md#a-host-that-withholds-cpu-time). |
 | "Expect no rejection for owner signatures that the credential has not signed" | `TestNoOwnerChangeLocksAKey` requires `permission_denied` with the outcome `unknown` from all 7 nodes for those, and the rejection once the credential has signed them. | It follows [the same rule](bug-stripped-owner-signature.md). The key must still be unchanged, and the early transfer stay void. |
-| "Change the passkey test to expect the wallet from a repeated Create" | The browser that created a wallet gets it again, without a second passkey. Another browser gets "already has the wallet". | It asserted the error of a [slow double click](bug-passkey-page-state.md). The refusal is still required. |
+| "Change the passkey test to expect the wallet from a repeated Create" | The browser that created a wallet gets it again, without a second passkey. Another browser gets "already has the wallet". | It asserted the error of a [slow double click](bug-passkey-page-state.md). The refusal is still required. A second model checked it. |
 | "Change a test helper: read a node's epochs without the read barrier" | `waitForEpochs` sends `Dilmun-Compared`, so a node answers from its own records, as it did before the barrier. | The same condition and timeout. Three tests of expiry call it without a quorum, which the barrier needs. |
 | "Change two tests: run those that need a minimum throughput alone" | `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` and `TestConcurrentBulkCreationsWaitForEachOther` run before the parallel tests, on all cores. | The same loads, limits and assertions, changed after [provoked failures](ci-on-slow-hosts.md#a-host-that-withholds-cpu-time). On a large machine they have more CPU time than before; the paused node keeps its 2 CPUs. |
+| "Change a test: a missed revocation may name no other approvers" | `TestQueryOfAnyNodeInventsNothingAndReportsWhatItLacks` accepts no removal with the approvers of the next version, and requires a gap for it, which may name the credential. | Stricter: it had allowed [that fault](bug-audit-names-approvers-of-next-version.md). |
