@@ -8,17 +8,25 @@ All 7 lost their logs. After `fleet recover --from-snapshots`, 1 of 14 acknowled
 **Cause.** A node took the files at its paths as soon as `shards.identity` and a keystore were there. It merged and erased its rescue copy, and voted.
 `cp` then overwrote both logs in place with their state before the move. Shard files, chunks and keys are rewritten from memory, but a log is not.
 
-**Fix.** The node waits until the keystore, the logs and the shard directory have not changed between two attempts, which are 3 s apart. While a log is absent it waits for 60 s without a change.
-It keeps signing from memory, and keeps its rescue copy by the usual rule.
+**Fix.** A running node creates no log at a path to which a copy may still write, and continues on no log that a copy may still have open.
+
+- While a log is absent, it waits without a timeout. It keeps signing from memory and keeps its rescue copy. The proof of 4 peers or a restart also ends the wait, as after the removal of the whole directory.
+- It waits until the keystore, the logs and the shard directory have not changed between two attempts, which are 3 s apart.
+- It replaces each returned log by a new file from the rescue copy. It removes the returned one first, so that needs no further space.
+
+The first fix had only the second point, and waited 60 s for an absent log. A second model reviewed it: with a copy that stalled for 80 s before the logs, all 7 members lost them and needed `--from-snapshots`.
 
 | option | verdict |
 | --- | --- |
-| Wait for both logs without a timeout | A directory that returns without a log would need a restart, which it did not before. |
+| Wait 60 s for an absent log | Any timeout only narrows the window. |
+| A new inode alone | `cp` opens a later file by its path, and truncates the node's own. |
+| Verify the returned log | A file that lacks only unused pages is valid, and the node would soon use those. |
 | Watch the whole data directory | The node writes its audit log there while it waits. |
 | Make the open files read-only | It does not stop root. |
 
-**Cost.** After a copy, changes resume 3 s later, or 60 s if it lacks a log. A directory that is renamed back resumes as before.
+**Cost.** After a copy, changes resume 3 s later. If both logs of a running node are removed, it rejoins instead of restoring them; if that happens on 4 or more, changes wait for their restart. A directory that is renamed back resumes as before.
 
-**What remains.** A process cannot know that a copy has ended. One that stalls for 60 s before a log, or for 3 s within the last one, still overwrites it, and so does any write to the files of a running node.
+**What no node can prevent** is a program that opens and overwrites the logs on which it already runs, such as a second copy, or one that continues after the node's restart. That is the loss of its logs.
 
-**Tests.** `TestNodesWaitForTheLogsOfAnUnfinishedCopy` failed before. `TestCopyIsFinishedOnceItHasEachLogAndStopsChanging` covers the rule.
+**Tests.** `TestNodesWaitForTheLogsOfAnUnfinishedCopy` and `TestStalledCopyCannotWriteToTheRestoredLogs` failed before. `TestCopyIsFinishedOnceItHasEachLogAndStopsChanging` and `TestRunningNodesWithoutLogsRejoinOrWaitForARestart` cover the rule.
+A stall before the last block of each log did no harm on real processes, even before the fix.

@@ -43,7 +43,7 @@ func (n *node) resolveMissingFiles() error {
 		if err := n.files.EraseRedundantCopy(loss); err != nil {
 			return err
 		}
-	case n.files.HasFilesAtPaths():
+	case n.files.HasFilesAtPaths() && !n.files.AwaitsLog():
 		if !n.files.IsCopyFinished(systemClock{}.GetUptime()) {
 			return fmt.Errorf("%w: %w", errMissingFiles, errors.Join(errUnfinishedCopy, cause, n.holdMissingFiles(loss)))
 		}
@@ -61,6 +61,9 @@ func (n *node) resolveMissingFiles() error {
 		n.hasDiscardedFiles = true
 		n.files.ReleaseData()
 	default:
+		if n.files.HasFilesAtPaths() {
+			cause = errors.Join(errUnfinishedCopy, cause)
+		}
 		return fmt.Errorf("%w: %w", errMissingFiles, errors.Join(cause, n.holdMissingFiles(loss)))
 	}
 	n.closeSuspendedMember()

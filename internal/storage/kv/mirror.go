@@ -65,10 +65,17 @@ func OpenMirror(path, copyPath string, checkContent func(Store) (isExpected bool
 	return m, nil
 }
 
-// RestoreFile replaces the closed file at path with the one at sourcePath if OpenMirror would prefer that.
+// RestoreFile replaces the closed file at path with the one at sourcePath if OpenMirror would prefer that, or if both are the same expected version.
+// The result is a new inode, because a stalled `cp` may still have the previous one open.
 func RestoreFile(path, sourcePath string, checkContent func(Store) (isExpected bool, err error), logger *slog.Logger) error {
 	m := &Mirror{}
 	err := m.openFiles(path, sourcePath, checkContent)
+	target, source := &m.files[0], &m.files[1]
+	// The removal loses nothing that the verified source lacks, and frees the space for the new file.
+	if err == nil && target.isExpected && source.isExpected && (m.isCopyPreferred() || bytes.Equal(target.version, source.version)) {
+		err = errors.Join(target.store.Close(), vfs.OS{}.Remove(path))
+		target.store, target.version, target.isExpected = nil, nil, false
+	}
 	if err == nil && m.isCopyPreferred() {
 		err = m.synchronizeFiles(logger)
 	}

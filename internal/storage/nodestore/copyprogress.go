@@ -10,23 +10,25 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 )
 
-const (
-	// copyIdleTime is the time without a change after which a copy that has each log counts as finished.
-	copyIdleTime = 2 * time.Second
-	// incompleteCopyIdleTime takes its place while a log is absent. That may never come, and the rescue copy has it.
-	incompleteCopyIdleTime = time.Minute
-)
+// copyIdleTime is the time without a change after which a copy counts as finished.
+const copyIdleTime = 2 * time.Second
+
+// AwaitsLog reports whether the data directory lacks a log that is held, and has none of the held ones. A copy may then still bring it.
+// That has no timeout: `cp` overwrites a file in place, so it would undo the changes that a node has acknowledged in a log of its own at that path.
+func (f *Files) AwaitsLog() bool {
+	for i, name := range logNames {
+		if _, err := os.Stat(f.getDataPath(name)); err != nil && f.logs[i] != nil {
+			return f.checkDataPaths() != nil
+		}
+	}
+	return false
+}
 
 // IsCopyFinished reports whether the files at the configured paths have stopped changing, by its earlier calls. now is an uptime.
-// `cp` overwrites a file in place, so on a node that has resumed it would undo the changes that were acknowledged since.
+// A stalled copy counts as finished. It loses nothing once it has created each log, because Open replaces those, and the other files are rewritten from memory.
 func (f *Files) IsCopyFinished(now time.Duration) bool {
 	if versions := f.listPathVersions(); !maps.Equal(versions, f.pathVersions) {
 		f.pathVersions, f.pathsChangedAt = versions, now
-	}
-	for i, name := range logNames {
-		if _, err := os.Stat(f.getDataPath(name)); err != nil && f.logs[i] != nil {
-			return now-f.pathsChangedAt >= incompleteCopyIdleTime
-		}
 	}
 	return now-f.pathsChangedAt >= copyIdleTime
 }
