@@ -27,8 +27,9 @@ func TestCopyIsFinishedOnceItHasEachLogAndStopsChanging(t *testing.T) {
 		require.NoError(t, os.Truncate(path, 1))
 		requireIdleTime(copyIdleTime)
 	}
+	require.False(t, n.AwaitsLog())
 	for _, name := range logNames {
 		require.NoError(t, os.Remove(n.getDataPath(name)))
-		requireIdleTime(incompleteCopyIdleTime)
+		require.True(t, n.AwaitsLog())
 	}
 }
