@@ -931,3 +931,5 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change a test helper: read a node's epochs without the read barrier" | `waitForEpochs` sends `Dilmun-Compared`, so a node answers from its own records, as it did before the barrier. | The same condition and timeout. Three tests of expiry call it without a quorum, which the barrier needs. |
 | "Change two tests: run those that need a minimum throughput alone" | `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` and `TestConcurrentBulkCreationsWaitForEachOther` run before the parallel tests, on all cores. | The same loads, limits and assertions, changed after [provoked failures](ci-on-slow-hosts.md#a-host-that-withholds-cpu-time). On a large machine they have more CPU time than before; the paused node keeps its 2 CPUs. |
 | "Change a test: a missed revocation may name no other approvers" | `TestQueryOfAnyNodeInventsNothingAndReportsWhatItLacks` accepts no removal with the approvers of the next version, and requires a gap for it, which may name the credential. | Stricter: it had allowed [that fault](bug-audit-names-approvers-of-next-version.md). |
+| "Let no honest entry, full topology or disk reserve halt the log" and "Include a distant member in ticks, and date a new member key by uptime" | `TestEachPeerHasABudgetForTopologyDocuments` uses the new name of 3 MiB. `TestQueueTakesKeepsOrDropsARotation` passes the full entry size, and `TestCollectorReturnsReportsOrAsksForThem` no slow round trip. | The same inputs and assertions. A second model checked it. |
+| "Change a test: expect no timeout while a copy lacks a log" | `TestCopyIsFinishedOnceItHasEachLogAndStopsChanging` requires that an absent log is awaited, instead of a wait of 60 s. | It asserted [the timeout that lost logs](bug-resume-during-copy.md). |
