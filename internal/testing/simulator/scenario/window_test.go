@@ -53,7 +53,11 @@ func TestCopiesThatObtainRepairOfOneEpochLieInOneInterval(t *testing.T) {
 		if key := getMemberKey(recipient); string(key) != string(firstKey) {
 			firstKey, firstCopyTime = key, c.GetTime()
 		}
-		c.AdvanceTime(100 * time.Millisecond)
+		// A step ends at a rotation, which can precede the epoch by a few milliseconds.
+		rosterKey := recipient.GetStatus().Roster.Keys[recipient.Seat]
+		c.WaitUntil(windowInterval, "a rotation or the epoch", func() bool {
+			return c.getEpoch() >= epoch || recipient.GetStatus().Roster.Keys[recipient.Seat] != rosterKey
+		})
 	}
 	c.AdvanceTime(100 * time.Millisecond)
 	require.True(t, c.askForRepair(recipient, helper, firstKey, epoch), "the last key from before the epoch")
