@@ -12,7 +12,7 @@ The cancellation had a reason: a real branch may have acknowledged a `CancelDele
 | Suspend until the claim is refuted, and otherwise cancel at the order | **Chosen.** |
 
 An acknowledgement takes 4 members. So if 6 report on this log after the claim, no other branch has acknowledged anything, unless 3 are corrupt or restored unnoticed.
-A seat that has rejoined or was replaced since the last tick without a conflict does not count, because its former log may be that branch.
+A seat that has rejoined or was replaced since all seats last reported in one tick without a conflict [does not count](bug-real-conflict-counts-as-refuted.md), because its former log may be that branch.
 
 In a healthy group, a false claim now costs one tick. With 2 members down, the delays wait for them, and `delays_suspended` names them. The erasure hold stays until the order, and the remedy for repeated claims is to replace their source.
 After a real fork the delays stay pending until the order, where they had ended at once.

@@ -22,7 +22,7 @@ type Conflict struct {
 	Index     uint64          `cbor:"2,keyasint,omitempty"`
 	// Followers holds the seats that have reported the entry at Index.
 	Followers seat.Set `cbor:"3,keyasint,omitempty"`
-	// Renewed holds the seats that have rejoined or were replaced since the last tick without a conflict. Their former logs may be the other branch.
+	// Renewed holds the seats that have rejoined or were replaced since all seats last reported in one tick without a conflict. Their former logs may be the other branch.
 	Renewed seat.Set `cbor:"4,keyasint,omitempty"`
 }
 
@@ -66,7 +66,8 @@ func (s *State) observeFollowers(reports []Report) {
 	if len(c.Suspended) == 0 || (c.Followers&^c.Renewed).GetSize() >= refutationSeatCount {
 		*c = Conflict{Renewed: c.Renewed}
 	}
-	if len(c.Suspended) == 0 && !slices.ContainsFunc(reports, func(report Report) bool { return report.HasConflict }) {
+	// An absent seat may hold another branch, which it reveals only at its return.
+	if len(c.Suspended) == 0 && len(reports) == seat.Count && !slices.ContainsFunc(reports, func(report Report) bool { return report.HasConflict }) {
 		c.Renewed = 0
 	}
 }

@@ -46,6 +46,17 @@ func TestFalseConflictDelaysNoDeletionOrRecoveryOfSixMembers(t *testing.T) {
 	})
 }
 
+func TestRejoinedMembersRefuteAConflictAfterATickOfAllSeats(t *testing.T) {
+	runDelayCases(t, func(t *testing.T, f *fixture) {
+		owner := f.getKey().Owner
+		f.requireCommands(f.buildRejoin(4), f.buildRejoin(5))
+		f.runTicks(time.Minute, seat.Full)
+		f.requireCommands(f.buildConflictTick())
+		f.runTicks(day, five.With(5))
+		require.True(t, f.getKey().State == keyring.KeyDeleted || string(f.getKey().Owner) != string(owner))
+	})
+}
+
 // The other branch may have acknowledged a cancellation.
 func TestUnrefutedConflictSuspendsEachDelayUntilAnOrderCancelsIt(t *testing.T) {
 	for name, test := range map[string]func(*fixture){
@@ -68,6 +79,12 @@ func TestUnrefutedConflictSuspendsEachDelayUntilAnOrderCancelsIt(t *testing.T) {
 			f.requireCommands(f.buildRejoin(5), f.buildRejoin(6))
 			f.requireCommands(f.buildConflictTick())
 			f.requireDelayPending(seat.Full)
+		},
+		"2 members rejoin while the last holder of the other branch is absent": func(f *fixture) {
+			f.requireCommands(f.buildRejoin(4), f.buildRejoin(5))
+			f.runTicks(time.Minute, five.With(5))
+			f.requireCommands(f.buildConflictTick())
+			f.requireDelayPending(five.With(5))
 		},
 		"an order awaits members": func(f *fixture) {
 			f.abandonSeats(f.State.Index)
