@@ -41,12 +41,16 @@ type agentProcess struct {
 
 // startAgent returns when the agent serves. After the test, it checks that SIGTERM ends the agent cleanly.
 func (c *cluster) startAgent(flags ...string) *agentProcess {
+	return c.startAgentBinary(executable, flags...)
+}
+
+func (c *cluster) startAgentBinary(binary string, flags ...string) *agentProcess {
 	// The path of t.TempDir can be too long for a socket.
 	directory, err := os.MkdirTemp("", "agent")
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { os.RemoveAll(directory) })
 	path := filepath.Join(directory, "socket")
-	command := exec.CommandContext(c.ctx, executable, append([]string{"agent", "--json", "--profile", c.GetProfilePath(), "--socket", path}, flags...)...)
+	command := exec.CommandContext(c.ctx, binary, append([]string{"agent", "--json", "--profile", c.GetProfilePath(), "--socket", path}, flags...)...)
 	command.Stderr = os.Stderr
 	output, err := command.StdoutPipe()
 	require.NoError(c.t, err)

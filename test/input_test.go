@@ -31,16 +31,19 @@ import (
 // openRawClient returns a client of one node without the SDK's own validation, and the credential's private key.
 func (c *cluster) openRawClient(node int) (dilmunv1connect.KeyServiceClient, ed25519.PrivateKey) {
 	c.t.Helper()
-	profile := c.loadProfile()
-	roots, err := pki.ParseRoots(c.readFile(profile.CACertificateFile))
-	require.NoError(c.t, err)
-	transport := &http.Transport{TLSClientConfig: pki.NewClientConfig(roots, node), ForceAttemptHTTP2: true}
-	c.t.Cleanup(transport.CloseIdleConnections)
-	block, _ := pem.Decode(c.readFile(profile.CredentialKeyFile))
+	block, _ := pem.Decode(c.readFile(c.loadProfile().CredentialKeyFile))
 	require.NotNil(c.t, block)
 	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 	require.NoError(c.t, err)
-	return dilmunv1connect.NewKeyServiceClient(&http.Client{Transport: transport}, "https://"+c.GetAddresses(node).API), key.(ed25519.PrivateKey)
+	return dilmunv1connect.NewKeyServiceClient(c.openHTTPClient(node)), key.(ed25519.PrivateKey)
+}
+
+func (c *cluster) openHTTPClient(node int) (httpClient *http.Client, baseURL string) {
+	roots, err := pki.ParseRoots(c.readFile(c.loadProfile().CACertificateFile))
+	require.NoError(c.t, err)
+	transport := &http.Transport{TLSClientConfig: pki.NewClientConfig(roots, node), ForceAttemptHTTP2: true}
+	c.t.Cleanup(transport.CloseIdleConnections)
+	return &http.Client{Transport: transport}, "https://" + c.GetAddresses(node).API
 }
 
 // mistypeKeyID changes one character.

@@ -46,10 +46,12 @@ func TestMain(m *testing.M) {
 	}
 }
 
-// downloadModules fetches what the tests build: this checkout, and the last release if the history has it.
+// downloadModules fetches what the tests build: this checkout, and the releases if the history has them.
 func downloadModules() error {
 	const script = `go mod download && cd .. && directory=$(mktemp -d) && trap 'rm -r "$directory"' EXIT &&
-		if git archive 9fe3d9d go.mod go.sum | tar -xC "$directory"; then go -C "$directory" mod download; fi`
+		for release in 9fe3d9d 82e9f125; do
+			if git archive $release go.mod go.sum | tar -xC "$directory"; then go -C "$directory" mod download || exit; fi
+		done`
 	if output, err := exec.Command("sh", "-c", script).CombinedOutput(); err != nil {
 		return fmt.Errorf("download the modules: %w\n%s", err, output)
 	}

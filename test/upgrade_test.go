@@ -24,6 +24,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
+const releaseSpareShards = 4 * testSpareShards
+
 var releaseBuildMutex sync.Mutex
 
 // buildRelease builds a release from the repository's history, once for all tests.
@@ -49,32 +51,59 @@ func buildRelease(t *testing.T, releaseCommit string) string {
 	return path
 }
 
-// The last release's binary makes the cluster and its keys, and is the client throughout. One member lags.
-func TestUpgradeUnderLoad(t *testing.T) {
+// releaseRunner runs the binary of a release in a directory that has its cluster.
+type releaseRunner struct {
+	t                 *testing.T
+	binary, directory string
+}
+
+func (r releaseRunner) newCommand(format string, args ...any) *exec.Cmd {
+	command := exec.CommandContext(suiteContext, r.binary, strings.Fields(fmt.Sprintf(format, args...))...)
+	command.Dir, command.Env, command.Stderr = r.directory, append(os.Environ(), "DILMUN_PROFILE=cluster/profile.json"), os.Stderr
+	return command
+}
+
+func (r releaseRunner) runCommand(format string, args ...any) string {
+	r.t.Helper()
+	output, _, err := runProcess(r.newCommand(format, args...))
+	require.NoError(r.t, err, format)
+	return output
+}
+
+// startReleasedCluster runs a cluster on a release. A node that the result starts runs the current binary.
+func startReleasedCluster(t *testing.T, releaseCommit string, options localcluster.Options) (*cluster, releaseRunner) {
 	if testing.Short() {
 		t.Skip("-short skips the tests on real processes")
 	}
-	release, directory := buildRelease(t, "9fe3d9d"), t.TempDir()
-	newReleaseCommand := func(format string, args ...any) *exec.Cmd {
-		command := exec.CommandContext(suiteContext, release, strings.Fields(fmt.Sprintf(format, args...))...)
-		command.Dir, command.Env, command.Stderr = directory, append(os.Environ(), "DILMUN_PROFILE=cluster/profile.json"), os.Stderr
-		return command
-	}
-	runRelease := func(format string, args ...any) string {
-		t.Helper()
-		output, _, err := runProcess(newReleaseCommand(format, args...))
-		require.NoError(t, err, format)
-		return output
-	}
+	release := releaseRunner{t, buildRelease(t, releaseCommit), t.TempDir()}
+	directory := filepath.Join(release.directory, "cluster")
 	// The release refuses the directory after the first order of the current binary.
 	t.Cleanup(func() {
-		output, err := exec.Command(executable, "cluster", "down", "--dir", filepath.Join(directory, "cluster")).CombinedOutput()
+		output, err := exec.Command(executable, "cluster", "down", "--dir", directory).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	})
-	runRelease("cluster up --dir cluster --shard-size %d --spare-shards %d --refresh-interval 20s", testShardSize, 4*testSpareShards)
-	runRelease("cluster down --dir cluster")
-	c := createCluster(t, localcluster.Options{Directory: filepath.Join(directory, "cluster")})
-	runRelease("cluster up --dir cluster")
+	release.runCommand("cluster up --dir cluster --nodes %d --shard-size %d --spare-shards %d --refresh-interval 20s", options.NodeCount, testShardSize, releaseSpareShards)
+	release.runCommand("cluster down --dir cluster")
+	options.Directory = directory
+	c := createCluster(t, options)
+	release.runCommand("cluster up --dir cluster")
+	return c, release
+}
+
+// upgradeNodes restarts nodes at the same time.
+func (c *cluster) upgradeNodes(nodes ...int) {
+	c.t.Helper()
+	var tasks errgroup.Group
+	for _, node := range nodes {
+		tasks.Go(func() error { return errors.Join(c.StopNode(c.ctx, node), c.StartNode(c.ctx, node)) })
+	}
+	require.NoError(c.t, tasks.Wait())
+}
+
+// The binary of log format 4 makes the cluster and its keys, and is the client throughout. One member lags.
+func TestUpgradeUnderLoad(t *testing.T) {
+	c, release := startReleasedCluster(t, "9fe3d9d", localcluster.Options{NodeCount: len(allNodes)})
+	directory, newReleaseCommand, runRelease := release.directory, release.newCommand, release.runCommand
 
 	var keyLines string
 	var mix []string
@@ -119,11 +148,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 
 	// The steps of docs/operations.md.
 	for _, nodes := range [][]int{allNodes[:3], allNodes[3:laggingNode]} {
-		var tasks errgroup.Group
-		for _, node := range nodes {
-			tasks.Go(func() error { return errors.Join(c.StopNode(c.ctx, node), c.StartNode(c.ctx, node)) })
-		}
-		require.NoError(t, tasks.Wait())
+		c.upgradeNodes(nodes...)
 		time.Sleep(2 * time.Second)
 	}
 	// The barrier and further entries precede its return.
