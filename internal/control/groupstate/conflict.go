@@ -17,19 +17,23 @@ const refutationSeatCount = seat.Count - 1
 
 // Conflict is the effect of the reported conflicts on the delays.
 type Conflict struct {
-	// Suspended is like Abandonment.Suspended. Index is the last entry that added a key to it.
+	// Suspended is like Abandonment.Suspended. Index is the first report's entry, or the last that added a key to it.
 	Suspended map[uint64]bool `cbor:"1,keyasint,omitempty"`
 	Index     uint64          `cbor:"2,keyasint,omitempty"`
 	// Followers holds the seats that have reported the entry at Index.
 	Followers seat.Set `cbor:"3,keyasint,omitempty"`
 	// Renewed holds the seats that have rejoined or were replaced since all seats last reported in one tick without a conflict. Their former logs may be the other branch.
 	Renewed seat.Set `cbor:"4,keyasint,omitempty"`
+	// HasEnded says that the last conflict was refuted and is no longer reported, so the next report is of another.
+	HasEnded bool `cbor:"5,keyasint,omitempty"`
 }
 
 // IsZero reports whether the encoding of the state omits c.
-func (c Conflict) IsZero() bool { return len(c.Suspended) == 0 && c.Index == 0 && c.Renewed == 0 }
+func (c Conflict) IsZero() bool {
+	return len(c.Suspended) == 0 && c.Index == 0 && c.Renewed == 0 && !c.HasEnded
+}
 
-// holdEveryShard follows the report of a conflict. If no order has suspended the delays, the first such report does.
+// holdEveryShard follows the report of a conflict. If no order has suspended the delays, the first report of each conflict does.
 func (s *State) holdEveryShard() {
 	suspended := &s.Abandonment.Suspended
 	if s.suspendsOnConflict() {
@@ -37,7 +41,7 @@ func (s *State) holdEveryShard() {
 	}
 	previousCount := len(s.Conflict.Suspended)
 	for number, shard := range s.Shards {
-		if s.Abandonment.Awaited == 0 && shard.ErasureHeldUntilMS != math.MaxInt64 {
+		if s.Abandonment.Awaited == 0 && (shard.ErasureHeldUntilMS != math.MaxInt64 || s.Conflict.HasEnded) {
 			*suspended = s.addPendingDelays(*suspended, uint32(number))
 		}
 		shard.ErasureHeldUntilMS = math.MaxInt64
@@ -50,8 +54,8 @@ func (s *State) holdEveryShard() {
 	for key := range s.Abandonment.Suspended {
 		*suspended = addElement(*suspended, key)
 	}
-	if len(*suspended) > previousCount {
-		s.Conflict.Index, s.Conflict.Followers = s.Index, 0
+	if len(*suspended) > previousCount || s.Conflict.Index == 0 {
+		s.Conflict.Index, s.Conflict.Followers, s.Conflict.HasEnded = s.Index, 0, false
 	}
 }
 
@@ -59,15 +63,18 @@ func (s *State) holdEveryShard() {
 func (s *State) observeFollowers(reports []Report) {
 	c := &s.Conflict
 	for _, report := range reports {
-		if len(c.Suspended) > 0 && report.SettledIndex >= c.Index {
+		if c.Index != 0 && report.SettledIndex >= c.Index {
 			c.Followers = c.Followers.With(report.Seat)
 		}
 	}
-	if len(c.Suspended) == 0 || (c.Followers&^c.Renewed).GetSize() >= refutationSeatCount {
-		*c = Conflict{Renewed: c.Renewed}
+	isReported := slices.ContainsFunc(reports, func(report Report) bool { return report.HasConflict })
+	if (c.Followers &^ c.Renewed).GetSize() >= refutationSeatCount {
+		if c.Suspended = nil; !isReported {
+			*c = Conflict{Renewed: c.Renewed, HasEnded: true}
+		}
 	}
 	// An absent seat may hold another branch, which it reveals only at its return.
-	if len(c.Suspended) == 0 && len(reports) == seat.Count && !slices.ContainsFunc(reports, func(report Report) bool { return report.HasConflict }) {
+	if len(c.Suspended) == 0 && len(reports) == seat.Count && !isReported {
 		c.Renewed = 0
 	}
 }

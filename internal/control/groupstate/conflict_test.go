@@ -86,6 +86,12 @@ func TestUnrefutedConflictSuspendsEachDelayUntilAnOrderCancelsIt(t *testing.T) {
 			f.requireCommands(f.buildConflictTick())
 			f.requireDelayPending(five.With(5))
 		},
+		"an earlier conflict was refuted": func(f *fixture) {
+			f.requireCommands(f.buildConflictTick())
+			f.runTicks(time.Minute, seat.Full)
+			f.requireCommands(f.buildConflictTick())
+			f.requireDelayPending(five)
+		},
 		"an order awaits members": func(f *fixture) {
 			f.abandonSeats(f.State.Index)
 			f.requireCommands(f.buildConflictTick())
@@ -99,6 +105,26 @@ func TestUnrefutedConflictSuspendsEachDelayUntilAnOrderCancelsIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestConflictAfterARefutedOneSuspendsALaterDeletion(t *testing.T) {
+	f := newFixture(t, testScope)
+	f.requireCommands(f.buildConflictTick())
+	f.runTicks(time.Minute, seat.Full)
+	f.requireCommands(f.buildDeletion(f.keyID))
+	f.requireCommands(f.buildConflictTick())
+	f.requireDelayPending(five)
+	f.requireDelayCancelledByOrder()
+}
+
+func TestRepeatedClaimsBesideFiveMembersSuspendNoLaterDeletion(t *testing.T) {
+	f := newFixture(t, testScope)
+	f.requireCommands(f.buildConflictTick())
+	f.runTicks(time.Minute, five)
+	f.requireCommands(f.buildDeletion(f.keyID))
+	f.requireCommands(f.buildConflictTick())
+	f.runTicks(2*day, five)
+	require.Equal(t, keyring.KeyDeleted, f.getKey().State)
 }
 
 func TestDeletionThatIsScheduledAgainAfterAConflictCompletes(t *testing.T) {
