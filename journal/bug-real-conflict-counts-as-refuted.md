@@ -15,7 +15,7 @@ When its third member returned, `log_conflict` was raised, but the deletion comp
 
 ## A refuted conflict hid the next one
 
-The same reading found this, and only the state machine's tests showed it. A report suspended the delays only if erasure was not yet held, and the hold outlasts a refutation.
+The same reading found this, a second model reviewed the fix, and only the state machine's tests showed it. A report suspended the delays only if erasure was not yet held, and the hold outlasts a refutation.
 After one false claim, a real fork thus suspended nothing until `fleet resume-erasure`. Release 82e9f125 had that fault for the delays that began after the first report.
 
 A conflict now ends once it is refuted and a tick does not report it. The next report is then a first one. A continuous claim thus suspends once, and a claim that is never refuted cannot stop a deletion that its owner requests again.
