@@ -183,9 +183,16 @@ func TestUpgradeOfTwoGroupsFromFormat5UnderLoad(t *testing.T) {
 	var deletions []*dilmunv1.Key
 	for group := range uint32(2) {
 		keys = append(keys, createKey(client.Ed25519, group), createKey(client.BIP340, group))
-		response, err := agent.ScheduleDeletion(c.ctx, &dilmunv1.UpdateKeyRequest{KeyId: createKey(client.Ed25519, group).ID, DeletionDelayMs: time.Hour.Milliseconds()})
-		require.NoError(t, err)
-		deletions = append(deletions, response.Key)
+		request := &dilmunv1.UpdateKeyRequest{
+			Authorization: &dilmunv1.Authorization{RequestId: rand.Text()}, KeyId: createKey(client.Ed25519, group).ID, DeletionDelayMs: time.Hour.Milliseconds(),
+		}
+		c.waitUntil(func() error {
+			response, err := agent.ScheduleDeletion(c.ctx, request)
+			if err == nil {
+				deletions = append(deletions, response.Key)
+			}
+			return err
+		})
 	}
 	load := c.startAgentLoad(agent, keys)
 	mask := c.reserveImportSlot(importerID, importerKey)
