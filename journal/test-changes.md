@@ -919,17 +919,18 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change the KMS test to expect the exception of a pending deletion" | `Sign` must give `KMSInvalidStateException` there, instead of `DisabledException`. | It asserted the wrong exception. `TestSignReportsTheKeyStateAsKMSDoes` covers both. A second model checked it. |
 | 863d65ee | `TestCorruptLogsThatWereMovedAsideAreNotMissing` reports its error twice before it expects the logs to be moved aside. | It asserted that one unexplained error discards two intact files. The same assertions follow, and `TestOneUnexplainedErrorDiscardsNoLog` covers the first error. A second model checked it. |
 | bd4ffb35 | The planted bug `trust-missing-witness` follows its line into the function `isWitnessed`. | The same condition. A second model checked it. |
-| e494b6b7 | Tests name the number of an entry as `EntryFormat`, and the store's format is compared with the barrier's. The fixtures of `format4` start without the new barrier. | No assertion is weaker. The power cuts of the migration now cover the fixture of format 5 too. |
-| 51fd311b | `TestSecondKeyRecoveryCorrectsAWrongKey` compares the roster version of no member without a log. `TestLeaderThatResignedDoesNotReturnForItsLinks` sends its creation through the former leader. | The first had compared 0 with 0. In the second, the follower has no link to one possible successor, and a member that hears no leader cannot submit a change. The barrier's entry changed who wins. Faults, timing and seeds are the same. |
-| 2668e647 | A conflict no longer cancels a delay, and a wrong owner signature is rejected only if the credential has signed it. Two expected failures became ordinary tests. | They asserted the old rules. The new tests require the suspension, the cancellation by the order, and both kinds of denial. |
-| 02e64d45 | A snapshot may have one more chunk file. `TestReturningBranchHaltsNothingAndLosesNoKey` requires a suspended deletion at the conflict, and the cancelled one after the replacement. | The outcomes have their own chunk. The final state is the same. |
-| "Expect the outcome unknown for a deletion without any owner signature" | The agent's `permission_denied` has the outcome `unknown` there. | It follows [the new rule](bug-stripped-owner-signature.md). |
+| e494b6b7 | Tests name the number of an entry as `EntryFormat`, and the store's format is compared with the barrier's. The fixtures of `format4` start without the new barrier. | No assertion is weaker. The power cuts of the migration now cover the fixture of format 5 too. A second model checked it. `TestMembersSignBeforeTheBarrier` still covers only formats 1 to 4. |
+| 51fd311b | `TestSecondKeyRecoveryCorrectsAWrongKey` compares the roster version of no member without a log. `TestLeaderThatResignedDoesNotReturnForItsLinks` sends its creation through the former leader. | The first had compared 0 with 0. In the second, the follower has no link to one possible successor, and a member that hears no leader cannot submit a change. The barrier's entry changed who wins. Faults, timing and seeds are the same. A second model checked it. The second is **weaker** in one point: it no longer requires that this follower's creation succeeds. |
+| 2668e647 | A conflict no longer cancels a delay, and a wrong owner signature is rejected only if the credential has signed it. Two expected failures became ordinary tests. | They asserted the old rules. The new tests require the suspension, the cancellation by the order, and both kinds of denial. A second model checked it. |
+| 02e64d45 | A snapshot may have one more chunk file. `TestReturningBranchHaltsNothingAndLosesNoKey` requires a suspended deletion at the conflict, and the cancelled one after the replacement. | The outcomes have their own chunk. The final state is the same. A second model checked it. |
+| "Expect the outcome unknown for a deletion without any owner signature" | The agent's `permission_denied` has the outcome `unknown` there. | It follows [the new rule](bug-stripped-owner-signature.md). A second model checked it. |
 | "Change a test: log its topology with fewer groups under the rules of format 5" | The setup of `TestLabelThatAnUnpushedGroupForwardedKeepsItsKey` applies that one entry under the earlier rules. | Format 6 refuses a topology with fewer groups. The state after the entry, the later steps and the assertions are the same. |
 | "Change CI: run no step with deadlines beside one that keeps all cores busy" | The CPU-bound steps run first, together. The real-time packages run beside the two end-to-end lanes. | The same steps and assertions, with [less load beside those that have deadlines](ci-on-slow-hosts.md#a-host-that-withholds-cpu-time). |
-| "Expect no rejection for owner signatures that the credential has not signed" | `TestNoOwnerChangeLocksAKey` requires `permission_denied` with the outcome `unknown` from all 7 nodes for those, and the rejection once the credential has signed them. | It follows [the same rule](bug-stripped-owner-signature.md). The key must still be unchanged, and the early transfer stay void. |
+| "Expect no rejection for owner signatures that the credential has not signed" | `TestNoOwnerChangeLocksAKey` requires `permission_denied` with the outcome `unknown` from all 7 nodes for those, and the rejection once the credential has signed them. | It follows [the same rule](bug-stripped-owner-signature.md). The key must still be unchanged, and the early transfer stay void. A second model checked it. |
 | "Change the passkey test to expect the wallet from a repeated Create" | The browser that created a wallet gets it again, without a second passkey. Another browser gets "already has the wallet". | It asserted the error of a [slow double click](bug-passkey-page-state.md). The refusal is still required. A second model checked it. |
 | "Change a test helper: read a node's epochs without the read barrier" | `waitForEpochs` sends `Dilmun-Compared`, so a node answers from its own records, as it did before the barrier. | The same condition and timeout. Three tests of expiry call it without a quorum, which the barrier needs. |
 | "Change two tests: run those that need a minimum throughput alone" | `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` and `TestConcurrentBulkCreationsWaitForEachOther` run before the parallel tests, on all cores. | The same loads, limits and assertions, changed after [provoked failures](ci-on-slow-hosts.md#a-host-that-withholds-cpu-time). On a large machine they have more CPU time than before; the paused node keeps its 2 CPUs. |
 | "Change a test: a missed revocation may name no other approvers" | `TestQueryOfAnyNodeInventsNothingAndReportsWhatItLacks` accepts no removal with the approvers of the next version, and requires a gap for it, which may name the credential. | Stricter: it had allowed [that fault](bug-audit-names-approvers-of-next-version.md). |
 | "Let no honest entry, full topology or disk reserve halt the log" and "Include a distant member in ticks, and date a new member key by uptime" | `TestEachPeerHasABudgetForTopologyDocuments` uses the new name of 3 MiB. `TestQueueTakesKeepsOrDropsARotation` passes the full entry size, and `TestCollectorReturnsReportsOrAsksForThem` no slow round trip. | The same inputs and assertions. A second model checked it. |
 | "Change a test: expect no timeout while a copy lacks a log" | `TestCopyIsFinishedOnceItHasEachLogAndStopsChanging` requires that an absent log is awaited, instead of a wait of 60 s. | It asserted [the timeout that lost logs](bug-resume-during-copy.md). |
+| "Test the upgrade of two groups from format 5 under load" | The setup of `TestUpgradeUnderLoad`, `startAgent` and `openRawClient` moved into helpers that the new test shares. | No step or assertion changed. |
