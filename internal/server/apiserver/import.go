@@ -14,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/server/apihandler"
+	"github.com/dilmun-keyvault/dilmun/internal/server/placement"
 )
 
 // importService implements dilmunv1connect.ImportServiceHandler.
@@ -36,8 +37,8 @@ func (s *Server) serveReservation(ctx context.Context, request *auth.Request, at
 	if err := request.CheckRole(s.config.Backend.GetTopology().Topology); err != nil {
 		return nil, err
 	}
-	// A reservation that not all members attest wastes its slots.
-	if capacity := s.placement.GetCapacity(ctx); !capacity.GetCanGenerate() {
+	// A reservation that not all members attest wastes its slots. A full group may have free ones, so its log decides.
+	if !placement.HasAllMembers(new(s.config.Backend.GetStatus())) {
 		return nil, apierror.New(apierror.NoCapacity, "an import needs all 7 members of group %d, and not all are in service; check `dilmun status`", s.group)
 	}
 	if _, err := s.config.Backend.Submit(ctx, request); err != nil {

@@ -103,17 +103,21 @@ func hasSpareKeys(capacity *dilmunv1.GetCapacityResponse, keyCurve curve.ID, key
 	return int(spareCount) >= keyCount
 }
 
+// HasAllMembers reports whether all 7 members take part in the group's key generation.
+func HasAllMembers(status *member.Status) bool {
+	return !slices.ContainsFunc(status.Seats[:], func(view member.SeatStatus) bool {
+		return view.State != member.StateCurrent && view.State != member.StateCatchingUp && view.State != member.StateRepairing
+	})
+}
+
 // GetCapacity returns this member's view of its group.
 func (s *Service) GetCapacity(ctx context.Context) *dilmunv1.GetCapacityResponse {
 	isServing := s.config.IsServing() && s.announceGroup(ctx) == nil
 	status := s.config.Backend.GetStatus()
-	isAbsent := func(view member.SeatStatus) bool {
-		return view.State != member.StateCurrent && view.State != member.StateCatchingUp && view.State != member.StateRepairing
-	}
 	reachable := seat.Full.Filter(func(index seat.Index) bool { return status.Seats[index].State != member.StateUnreachable })
 	return &dilmunv1.GetCapacityResponse{
 		IsServing:        isServing && reachable.GetSize() >= seat.Threshold,
-		CanGenerate:      !slices.ContainsFunc(status.Seats[:], isAbsent) && !status.IsFull,
+		CanGenerate:      HasAllMembers(&status) && !status.IsFull,
 		SpareEd25519Keys: uint32(status.SpareEd25519Keys), SpareSecp256K1Keys: uint32(status.SpareSecp256k1Keys),
 	}
 }
