@@ -1,0 +1,59 @@
+package client_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
+)
+
+// The 16 labels have homes in both groups, and group 1 has no quorum.
+func TestImportReservesSlotsBesideAStoppedGroup(t *testing.T) {
+	t.Parallel()
+	var hasReservation atomic.Bool
+	cluster := startImportCluster(t, 2, func(_ context.Context, group int, request *auth.Request) error {
+		if group == 1 {
+			return apierror.New(apierror.NoQuorum, "3 members are voting")
+		} else if request.FindOnly {
+			return errUnusedLabel
+		}
+		hasReservation.Store(true)
+		return apierror.New(apierror.NoCapacity, "scripted")
+	})
+	_, err := cluster.NewClient(client.Options{}).ImportKeys(t.Context(), parseImports(t, 16), client.ImportOptions{StallTimeout: time.Second})
+	testenv.ExpectFailure(t, "One stopped group stops every import", func(t require.TestingT) { require.True(t, hasReservation.Load(), "the error is %v", err) })
+}
+
+// Only the nodes' topology has the rate limit.
+func TestImportSizesItsCallsByTheCurrentRateLimit(t *testing.T) {
+	t.Parallel()
+	const rateLimit = 128
+	var mutex sync.Mutex
+	// The lookups of one call share the channel that ends it.
+	callSizes, maxCallSize := map[<-chan struct{}]int{}, 0
+	cluster := startImportCluster(t, 1, func(ctx context.Context, _ int, _ *auth.Request) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		callSizes[ctx.Done()]++
+		maxCallSize = max(maxCallSize, callSizes[ctx.Done()])
+		return apierror.New(apierror.Conflict, "the label names another key").WithOutcome(apierror.OutcomeRejected)
+	})
+	cluster.PublishTopology(func(next *topology.Topology) { next.Credentials[0].RateLimit = rateLimit })
+	_, err := cluster.NewClient(longTimeout).ImportKeys(t.Context(), parseImports(t, 64), client.ImportOptions{})
+	mutex.Lock()
+	defer mutex.Unlock()
+	testenv.ExpectFailure(t, "An import can miss its rate limit", func(t require.TestingT) {
+		require.NoError(t, err)
+		require.LessOrEqual(t, maxCallSize, rateLimit/seat.Threshold)
+	})
+}
