@@ -19,4 +19,4 @@ A model tester found these on real processes, while it tested [the previous fix]
 **Cost.** One ID per revocation, until the next version. The query also omits an earlier release's line for an order that the log dropped; the order itself is printed.
 
 **Tests.** `TestMissedRevocationIsAGapWithoutApprovers`, `TestRevocationInAFileOfAnEarlierReleaseKeepsItsApprover`, `TestOrderKeepsItsTimeIfANodeAdoptsItAfterAnUpgrade` and `TestRollbackInAFileOfAnEarlierReleaseIsNoOrder` failed without the fixes.
-Three faults are [open](../docs/known-issues.md#the-audit-trail).
+Three faults are [open](../docs/known-issues.md#lost-data-and-wrong-answers).
