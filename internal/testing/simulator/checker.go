@@ -93,6 +93,9 @@ func newChecker(g *Group, isEnabled bool) *checker {
 	return c
 }
 
+// AssumeIntactDisks enables the checks that hold only for members that have lost no data. A scripted test otherwise omits them.
+func (g *Group) AssumeIntactDisks() { g.checker.mayLackData = func(seat.Index) bool { return false } }
+
 // GetCertifiedState returns the checker's replica of the public state, at the
 // highest index that a member has announced. The caller must not modify it.
 func (g *Group) GetCertifiedState() *groupstate.State { return g.checker.state }
