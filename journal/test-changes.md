@@ -934,3 +934,6 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Let no honest entry, full topology or disk reserve halt the log" and "Include a distant member in ticks, and date a new member key by uptime" | `TestEachPeerHasABudgetForTopologyDocuments` uses the new name of 3 MiB. `TestQueueTakesKeepsOrDropsARotation` passes the full entry size, and `TestCollectorReturnsReportsOrAsksForThem` no slow round trip. | The same inputs and assertions. A second model checked it. |
 | "Change a test: expect no timeout while a copy lacks a log" | `TestCopyIsFinishedOnceItHasEachLogAndStopsChanging` requires that an absent log is awaited, instead of a wait of 60 s. | It asserted [the timeout that lost logs](bug-resume-during-copy.md). |
 | "Test the upgrade of two groups from format 5 under load" | The setup of `TestUpgradeUnderLoad`, `startAgent` and `openRawClient` moved into helpers that the new test shares. | No step or assertion changed. |
+| "Change a test: skip 2,048 imports under the race detector" | The first case of the new `TestBulkImportStaysWithinTheLimitsOfRequests` runs only without the race detector. | **Weaker** there. It had not ended after 1,600 s of CPU time, and CI had never run it. The second case still imports 160 keys. |
+| "Change a test: give the concurrent ECDSA signers a virtual clock" | `TestECDSAConcurrentSigningAndRefresh` runs under `testing/synctest`, with links of 10 ms instead of 0.5 ms. | The same workers, requests and assertions, and the signatures must span the refresh. With the race detector it had failed after 671 s on a saturated machine, and now took 23 s there. It finds the race if the ring's changes take no lock. |
+| "Change two planted bugs: show their violations in scripted tests" | `expire-only-with-quorum` and `ignore-own-downtime` run a scenario instead of seeds 1 to 3,000. | The same patches and violations. **Weaker** in that CI no longer requires a seed to give exactly those. Of the first 12 link seeds, 9 catch each bug through another rule of P4, much as at 82e9f125. |
