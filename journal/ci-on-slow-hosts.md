@@ -72,6 +72,19 @@ A model ran `./test` without ECDSA as 3 clusters at once on 5 cores, and `./cmd/
 
 `TestCallSucceedsAfterANATHasForgottenEveryConnection` passed 250 of 250 runs, 10 at once on the same 5 cores, in at most 1.6 s, and `TestAnyNodeServesAnyKeyInEveryProtocol` 60 of 60. Their earlier failures were **not reproduced**, and they are unchanged.
 
+A second run, with 4 clusters on 5 cores at load averages of 200 to 320, failed two traces by refusals and late answers, the first test above, and `TestSecondMoveOfTheRootUnitesAHandoverAndAConflictingBody`, whose second group changed its leader repeatedly while the order was drafted. Those are unchanged.
+At that load, other models saw one failure each of `TestOrderUnitesThreeMembersWhoseBodyConflictsWithAHandover` and `TestWipedMembersDoNotDenyAKey`.
+
+Three faults of CI did not depend on the host alone:
+
+| fault | cause | change |
+| --- | --- | --- |
+| `TestECDSAConcurrentSigningAndRefresh` failed after 671 s with the race detector. | It had real deadlines, among the packages that are taken to have none. | It has a virtual clock and real workers, and took 23 s. |
+| Two planted bugs showed their expected violation in none of about 150 seeds each. | Another rule of P4 reports them first, so the search ends by chance, at another seed after each commit. | Scripted tests show the same violations in seconds. |
+| A new test of 2,048 imports had not ended after 1,600 s of CPU time with the race detector. | The detector's cost. | That case runs only without it. |
+
+`racereport` also printed every skipped test of a failed package, which buried the failure. **The whole of `.ci/run` was not timed on an idle machine after these changes.**
+
 ## Two false refusals of the product
 
 **Slow requests shortened later deadlines.** A coordinator started no attempt within 1.5 times its mean latency of the deadline. After 30 requests of 280 ms, an idle
