@@ -11,22 +11,26 @@ import (
 
 // The steps in this file run with every seed of TestRandomOrdersUndoNothing, because 10 random orders rarely have them.
 
+// confirmOrder gives an order from source, and repeats it from the original directory until it exits with 0.
+func (o *orderTest) confirmOrder(source, commandLine string, beforeSubmission func()) {
+	// A slow disk can delay the confirmation beyond the command's timeout.
+	if !o.giveOrder(source, commandLine, beforeSubmission) {
+		o.waitUntil(func() error {
+			if !o.giveOrder("cluster", commandLine, func() {}) {
+				return fmt.Errorf("%q is not confirmed", commandLine)
+			}
+			return nil
+		})
+	}
+}
+
 // confirmCredentialOrder adds or revokes a credential from the original directory.
 func (o *orderTest) confirmCredentialOrder(id string, isAuthorized bool, beforeSubmission func()) {
 	commandLine := "credential revoke " + id
 	if isAuthorized {
 		commandLine = formatCredentialAddition(id)
 	}
-	source := "cluster"
-	// A slow disk can delay the confirmation beyond the command's timeout.
-	if !o.giveOrder(source, commandLine, beforeSubmission) {
-		o.waitUntil(func() error {
-			if !o.giveOrder(source, commandLine, func() {}) {
-				return fmt.Errorf("%q is not confirmed", commandLine)
-			}
-			return nil
-		})
-	}
+	o.confirmOrder("cluster", commandLine, beforeSubmission)
 	o.isAuthorized[id] = isAuthorized
 }
 

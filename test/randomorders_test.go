@@ -63,11 +63,13 @@ type orderTest struct {
 	// keysByName holds the key of each label and request ID, and groupKeys one key of each group.
 	keysByName map[string]string
 	groupKeys  []client.Key
+	// omitsSeatOrders limits giveRandomOrder to the orders that change no seat.
+	omitsSeatOrders bool
 }
 
 // The seed selects the orders, their sources and the faults. The timing of the processes still varies.
 func TestRandomOrdersUndoNothing(t *testing.T) {
-	o := startOrderTest(t)
+	o := startOrderTest(t, *orderSeed)
 	// Source 0 is the original directory, and source 1 a restored backup.
 	sourceIndexes := []int{0, 0, 0, 0, 1, 1, 1, 1, 1, 1}
 	for step := range *orderCount {
@@ -99,16 +101,16 @@ func TestRandomOrdersUndoNothing(t *testing.T) {
 	o.checkNames(*orderCount)
 }
 
-func startOrderTest(t *testing.T) *orderTest {
+func startOrderTest(t *testing.T, seed uint64) *orderTest {
 	options := localcluster.Options{Directory: filepath.Join(t.TempDir(), "cluster"), Executable: executable}
 	options.Settings.ShardSize, options.Settings.SpareShards = testShardSize, testSpareShards
-	if *orderSeed%2 == 1 {
+	if seed%2 == 1 {
 		_, err := localcluster.CreateCluster(options)
 		require.NoError(t, err)
 	}
 	options.NodeCount = 2 * seat.Count
 	o := &orderTest{
-		cluster: startCluster(t, options), random: rand.New(rand.NewPCG(*orderSeed, 0)), workingDirectory: filepath.Dir(options.Directory),
+		cluster: startCluster(t, options), random: rand.New(rand.NewPCG(seed, 0)), workingDirectory: filepath.Dir(options.Directory),
 		operatorFlags: map[string]string{}, isAuthorized: map[string]bool{}, keysByName: map[string]string{},
 	}
 	for group := range 2 {
@@ -223,6 +225,9 @@ func (o *orderTest) giveRandomOrder(source string, beforeSubmission func()) {
 		fmt.Sprint("node replace ", node),
 		fmt.Sprintf("node replace %d %d", node%seat.Count, seat.Count+node%seat.Count),
 		fmt.Sprint("fleet move-root ", node/seat.Count),
+	}
+	if o.omitsSeatOrders {
+		commandLines = slices.DeleteFunc(commandLines, func(commandLine string) bool { return strings.HasPrefix(commandLine, "node ") })
 	}
 	commandLine := commandLines[o.random.IntN(len(commandLines))]
 	if strings.HasPrefix(commandLine, "node declare-lost") {
