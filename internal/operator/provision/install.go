@@ -134,7 +134,7 @@ func (h Host) saveConfiguredTrustFiles(config node.Config, manifest *Manifest, s
 	// A missing or damaged topology file is replaced.
 	document, _ := inputfile.ReadText(config.TopologyFile, topology.MaxDocumentSize)
 	installed, _ := topology.Parse(document, manifest.OperatorKey)
-	if installed != nil && (installed.Version > signed.Version || !signed.HasOperatorsOf(installed)) && !mayBeRefusedTerm(installed, signed) {
+	if installed != nil && (installed.Version > signed.Version || !signed.HasOperatorsOf(installed)) && !installed.MayBeRefusedTerm(signed) {
 		return "", nil
 	}
 	if config.TLS.CAFile != filepath.Join(h.Directory, caName) && signed.CACertificates != "" && !hasRoots(config.TLS.CAFile, signed.CACertificates) {
@@ -230,27 +230,26 @@ func (h Host) verifyTrustFiles(manifest *Manifest, signed *topology.Signed) erro
 	if err != nil {
 		return err
 	}
+	// A missing or damaged topology file is replaced.
+	document, _ := inputfile.ReadText(filepath.Join(h.Directory, topologyName), topology.MaxDocumentSize)
+	installed, installedErr := topology.Parse(document, manifest.OperatorKey)
 	trusted, err := pki.LoadRoots(caPath)
 	if signed.CACertificates != "" {
 		trusted, err = pki.ParseRoots([]byte(signed.CACertificates))
+	} else if err == nil && installedErr == nil && installed.CACertificates != "" {
+		// The nodes may have refused the order that added a CA. A manifest that only removes one makes the host trust nothing new.
+		if extended, _ := pki.ParseRoots([]byte(installed.CACertificates + "\n" + manifest.CACertificate)); trusted.IsEqual(extended) {
+			trusted = expected
+		}
 	}
 	if err == nil && !trusted.IsEqual(expected) {
 		return fmt.Errorf("the manifest's ca_certificate differs from %s, and no order has changed it; use the manifest of this cluster", caPath)
 	}
-	// A missing or damaged topology file is replaced.
-	document, _ := inputfile.ReadText(filepath.Join(h.Directory, topologyName), topology.MaxDocumentSize)
-	if installed, err := topology.Parse(document, manifest.OperatorKey); err == nil && !mayBeRefusedTerm(installed, signed) {
+	if installedErr == nil && !installed.MayBeRefusedTerm(signed) {
 		if installed.Version > signed.Version {
 			return fmt.Errorf("the manifest has topology version %d, but version %d is installed; copy the newest manifest", signed.Version, installed.Version)
 		}
 		return signed.CheckAuthority(installed.Authority)
 	}
 	return nil
-}
-
-// mayBeRefusedTerm reports whether installed has no certificate and conflicts with signed. An outdated operator directory may have
-// given it any version, so it must not block the manifests of the same operators or their successors. The nodes decide between both.
-func mayBeRefusedTerm(installed, signed *topology.Signed) bool {
-	return installed.Root.Term != "" && installed.Parent == topology.ID{} && installed.ApprovedID != signed.ApprovedID &&
-		!installed.Supersedes(signed) && !signed.Supersedes(installed) && signed.HasOperatorsOf(installed)
 }
