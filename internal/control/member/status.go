@@ -177,6 +177,8 @@ func (m *Member) classifyWait(state State, claim *recovery.Status) (recovery.Rem
 		return recovery.RemedyMissingLogs, reachableIntact
 	case state == StateRejoining && (reachableIntact&^fenced).GetSize() < seat.Threshold:
 		return recovery.RemedyRejoinWithoutQuorum, fenced
+	case state == StateRejoining && m.mayHoldRefusedTerm(reachableIntact):
+		return recovery.RemedyUnboundHandover, 0
 	case state == StateRejoining:
 		return recovery.RemedyUncertifiedRejoin, 0
 	case m.needsPeersWithoutLog():

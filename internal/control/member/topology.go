@@ -55,6 +55,13 @@ func (t *topologyStore) loadTopology() (err error) {
 	if t.Signed, err = topology.Parse(stored, t.operatorKey); err != nil {
 		return fmt.Errorf("the stored topology: %w", err)
 	}
+	// Without a log entry, a refused term would stay for good if its checkpoint is too old for a rejoin. An empty data directory takes the file too.
+	if !t.store.IsIntact() && t.store.GetLastIndex() == 0 && t.MayBeRefusedTerm(configured) && configured.CheckCertificate() == nil {
+		if own, err := configured.SelectGroup(t.scope.Group); err == nil {
+			withOrders, _ := own.Admit(own, t.Signed, own.Authority)
+			t.storeDocument(cmp.Or(withOrders, own))
+		}
+	}
 	// The operators have installed the file, so its handovers are this cluster's. It may be obsolete.
 	merged, _ := t.mergeDocument(configured, configured.Authority, true)
 	t.storeDocument(merged)
@@ -229,6 +236,12 @@ func (m *Member) replaceTopology(signed *topology.Signed) {
 func (m *Member) needsInstalledTopology() bool {
 	id := m.topology.unboundID
 	return id.Version > m.topology.Version && m.peers.getReachable().Filter(func(i seat.Index) bool { return m.peers.rows[i].TopologyID == id }) != 0
+}
+
+// mayHoldRefusedTerm reports whether a member without a log holds an uncertified term, and 4 of peers hold another topology.
+func (m *Member) mayHoldRefusedTerm(peers seat.Set) bool {
+	others := peers.Filter(func(i seat.Index) bool { return m.peers.rows[i].TopologyID != m.topology.ID })
+	return m.replica == nil && m.topology.IsUncertifiedTerm() && others.GetSize() >= seat.Threshold
 }
 
 // ProposeGroupStart sends the leader the record of a group's start once, unless the log would refuse it.

@@ -14,6 +14,7 @@ const (
 	// RemedyOtherBranch, RemedyAbandonedBranch, RemedyMinorityBranch and RemedyConflictingLog name the peers on another branch.
 	RemedyOtherBranch
 	RemedyRefusedKey
+	// RemedyUnboundHandover also covers an installed term that the peers have refused.
 	RemedyUnboundHandover
 	RemedyUnenrolledKey
 	RemedyWithdrawnEntry

@@ -16,7 +16,7 @@ var waitTexts = map[recovery.RemedyKind]string{
 	recovery.RemedyUnconfirmedExpiry:     "peers that confirm or overrule its clock, by which it was stopped for longer than the limit",
 	recovery.RemedyOtherBranch:           "an operator order: nodes NODES report another branch of the log",
 	recovery.RemedyRefusedKey:            "an operator order: the group no longer accepts this node's member key",
-	recovery.RemedyUnboundHandover:       "its peers' topology, whose change of operators names no cluster",
+	recovery.RemedyUnboundHandover:       "its peers' topology, which it accepts only from its topology file",
 	recovery.RemedyUnenrolledKey:         "the group to enroll this node's member key",
 	recovery.RemedyWithdrawnEntry:        "nodes UNREACHABLE, which may have applied a withdrawn replacement",
 	recovery.RemedyForeignReplacement:    "new orders for nodes NODES, whose replacement names a roster that the log has lost",
