@@ -4,6 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -134,11 +136,19 @@ func (o *orderTest) checkRevocations() {
 func (o *orderTest) installOrdersOfBackup(group int) {
 	id := fmt.Sprint("stolen-", len(o.backups))
 	o.confirmCredentialOrder(id, true, func() {})
-	source := o.restoreDirectory(o.saveBackup(), "restored-with-"+id)
+	backup := o.saveBackup()
+	source := o.restoreDirectory(backup, "restored-with-"+id)
 	o.confirmCredentialOrder(id, false, func() {})
+	// After the next compaction, the backup's checkpoint is too old for a member without a log.
+	o.refreshGroupKey(group)
+	o.confirmOrder("cluster", "fleet checkpoint", func() {})
 	o.interleaveOrders()
 	o.followRemedies()
 	o.applyFault(history.ActionKill, o.listNodes()...)
+	// The hosts have had no installation since the backup. A local cluster shares these files with its operator directory.
+	for _, name := range []string{"topology.json", "ca.crt"} {
+		require.NoError(o.t, os.WriteFile(filepath.Join(o.Directory, name), o.readFile(filepath.Join(o.workingDirectory, backup, name)), 0o600))
+	}
 
 	var commandLines []string
 	for _, node := range o.shuffleMembers(group)[:2+o.random.IntN(3)] {
@@ -155,12 +165,14 @@ func (o *orderTest) installOrdersOfBackup(group int) {
 		for _, commandLine := range commandLines {
 			o.giveOrder(source, commandLine, func() {})
 		}
-		o.runFrom(source, fmt.Sprintf(installCommandFormat, source))
+		require.True(o.t, o.giveOrder(source, fmt.Sprintf(installCommandFormat, source), func() {}), "the host refuses the manifest of %s", source)
 	}
 	giveOrders()
 	o.hasMovedRoot = true
+	var wipedNodes []int
 	if o.selectOption("some members have only the installed topology") {
-		o.wipeDataDirectories(o.shuffleMembers(o.random.IntN(2))[:1+o.random.IntN(seat.Threshold-1)]...)
+		wipedNodes = o.shuffleMembers(group)[:1+o.random.IntN(seat.Threshold-1)]
+		o.wipeDataDirectories(wipedNodes...)
 	}
 	if o.selectOption("some members start first") {
 		o.setStoppedNodes(o.selectStoppedNodes())
@@ -172,7 +184,19 @@ func (o *orderTest) installOrdersOfBackup(group int) {
 		giveOrders()
 		o.unconfirmedDirectories = append(o.unconfirmedDirectories, source)
 	} else {
-		o.runFrom("cluster", fmt.Sprintf(installCommandFormat, "cluster"))
+		o.confirmOrder("cluster", fmt.Sprintf(installCommandFormat, "cluster"), func() {})
 	}
+	for _, node := range wipedNodes {
+		o.waitUntil(func() error {
+			// A node with a certificate of the refused CA gives no status.
+			status, err := o.sdk.GetNodeStatus(o.ctx, node)
+			if err == nil && status.State != client.NodeCurrent && !strings.Contains(status.Remedy, "`dilmun node install` there, and restart the node") {
+				return fmt.Errorf("node %d is %s, and its remedy is %q", node, status.State, status.Remedy)
+			}
+			return nil
+		})
+	}
+	o.setStoppedNodes(wipedNodes)
+	o.setStoppedNodes(nil)
 	o.checkRevocations()
 }
