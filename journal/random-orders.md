@@ -34,3 +34,22 @@ No disabled check was shown to change a name's key. The steps take about 10 s. P
 Binaries up to 6f5d503 are no longer supported, so their orders now come from the current one. Two of the next four runs failed, at a step that was unchanged.
 `status` showed a new machine as `frozen`, because its peers still repeated the state of the replaced one, and the test followed the remedy and replaced it again.
 The status now keeps a node's own state `rejoining`. Six runs passed after that.
+
+## Rare procedures
+
+The bugs of 82e9f125 were in combinations of rare procedures, which no test drew. `TestRandomProceduresLoseNoKey` runs them on the same fleet, in a random order, with random options, and with random orders from restored backups between their steps.
+After each it follows the remedies, stops 3 random members of each group, and checks the names, a key of each group, and every credential.
+
+| procedure | steps |
+| --- | --- |
+| `reversal` | A replacement beside 3 members without shard files, a checkpoint, `declare-shards-lost`, and the return of the former machine. |
+| `withdrawal` | A forced replacement that waits for shares, and its withdrawal. |
+| `backup` | Orders with `--root` from a backup that lacks a revocation, installed on a stopped fleet, some of whose members have lost their data. |
+| `recovery` | 2 or 3 power cuts with `fleet recover`, the first possibly from the snapshots. The group must not sign before `resume-signing`. |
+| `reserve` | 6 members within their disk reserve, an order, a cancellation, and the return, rejoin or replacement of the seventh. |
+
+Each procedure keeps 4 intact shares by construction, so the test needs no model of which keys may be lost. The cost is that two procedures never overlap.
+CI runs seed 1 with `reversal`, `backup` and `recovery`. `withdrawal` waits 60 s for a submission that cannot complete, and `reserve` needs a long series of orders, so only `-procedures` selects them.
+
+Seed 1 fails with the code of 82e9f125, which refuses the reversal after `declare-shards-lost`.
+Other seeds found two bugs in the refusal of outdated terms: a [refused CA](bug-refused-ca-blocks-install.md), and a [member without a log](bug-wiped-member-keeps-refused-term.md).
