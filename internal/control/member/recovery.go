@@ -141,6 +141,9 @@ func (m *Member) buildRecoveryStatus() recovery.Status {
 	if m.replica == nil {
 		status.HasShares, status.WithoutLog = m.hasShardFiles(), status.WithoutLog.With(m.config.Seat)
 		status.Snapshot, status.SnapshotFault, status.SnapshotRosterWithoutKey = m.getStoredSnapshot(), m.pointerFault, m.pointerRoster
+		if m.pointer != nil && m.pointer.Summary.RosterVersion < m.topology.Groups[m.config.Group].Checkpoint.Version {
+			status.SnapshotTopology = m.pointerTopology
+		}
 		if id, holders := m.rejoin.FindSurvivingState(m.peers.getWithLog()); holders != 0 && id.Index >= status.State.Index {
 			status.State, status.IsUnsigned = id, m.rejoin.FilterSigned(holders) == 0
 			status.Dissenters = (m.peers.getWithLog() &^ holders).Filter(func(i seat.Index) bool {

@@ -19,7 +19,7 @@ import (
 // because the one of its installation may have revoked credentials, and lack the operators who can give the order.
 func (m *Member) loadPointer() {
 	var err error
-	m.pointerRoster, m.pointerFault = nil, 0
+	m.pointerRoster, m.pointerFault, m.pointerTopology = nil, 0, ""
 	m.pointer, err = snapshot.ReadPointer(m.config.Chunks, snapshot.PointerName)
 	if m.isPointerUnreadable = errors.Is(err, vfs.ErrUnreadable); !m.isPointerUnreadable {
 		m.store.RecordError(err)
@@ -35,6 +35,7 @@ func (m *Member) loadPointer() {
 	if m.pointerFault = m.pointer.FindFault(m.config.Chunks); err != nil || core.GetLoggedTopology() == nil {
 		return // A damaged snapshot is repaired once an order names it.
 	}
+	m.pointerTopology = string(core.GetLoggedTopology().Document)
 	if !m.keys.HasKey(core.Roster.Keys[m.config.Seat]) {
 		m.pointerRoster = new(getRosterID(core))
 	}

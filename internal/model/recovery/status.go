@@ -80,7 +80,7 @@ type Status struct {
 	SnapshotFault SnapshotFault `cbor:"700,keyasint,omitempty"`
 	// SnapshotRosterWithoutKey is the roster of that snapshot, if it lacks this member's key.
 	SnapshotRosterWithoutKey *RosterID `cbor:"221,keyasint,omitempty"`
-	// SnapshotTopology is the document whose checkpoint verifies the log of a member without a quorum, if the present one does not.
+	// SnapshotTopology is the document whose checkpoint verifies the log of a member without a quorum, or its Snapshot, if the present one does not.
 	SnapshotTopology string `cbor:"110,keyasint,omitempty" json:"-"`
 
 	// MissingShards is empty unless the member is repairing, and too few peers hold some shard. It omits the lost shards, and those with a file of a later epoch.

@@ -173,7 +173,7 @@ func (g *GroupStatus) selectState(named, withLog seat.Set, options RecoveryOptio
 		}
 	}
 	withShares := named & g.filterMembers(func(s *recovery.Status) bool { return s.HasShares })
-	order.EarlierCheckpoint = g.selectEarlierCheckpoint(withLog)
+	checkpointError := g.setEarlierCheckpoint(withLog, latest.State, options, order)
 	withForeignSnapshot := g.filterMembers(func(s *recovery.Status) bool { return s.SnapshotFault == recovery.SnapshotForeign })
 	switch {
 	case latest.State.Index == 0 && withForeignSnapshot != 0:
@@ -185,14 +185,22 @@ func (g *GroupStatus) selectState(named, withLog seat.Set, options RecoveryOptio
 		return fmt.Errorf("the surviving logs of nodes %v disagree; stop the nodes that are stale, forked or suspect", topology.ListNodes(g.Group, withLog|dissenters))
 	case latest.IsUnsigned && !options.AllowsUnsigned:
 		return fmt.Errorf("group %d has only an unsigned state at index %d, whose owners may be forged; see --allow-unsigned in the runbook", g.Group, latest.State.Index)
-	case order.EarlierCheckpoint != roster.Roster{} && !options.AllowsEarlierCheckpoint && !options.AllowsUnsigned:
-		return fmt.Errorf("the surviving log of group %d, at index %d, precedes the last checkpoint, and only the member keys since roster version %d verify it; see --allow-earlier-checkpoint in the runbook",
-			g.Group, latest.State.Index, order.EarlierCheckpoint.Version)
+	case checkpointError != nil:
+		return checkpointError
 	case withShares.GetSize() < seat.Threshold && !options.AllowsNoShares:
 		return fmt.Errorf("%w: nodes %v have no shard files; mount their volumes, or see --allow-no-shares in the runbook", ErrTooFewShares, topology.ListNodes(g.Group, named&^withShares))
 	}
 	order.State, order.AllowsUnsigned, order.AllowsNoShares = latest.State, latest.IsUnsigned, withShares.GetSize() < seat.Threshold
 	return nil
+}
+
+// setEarlierCheckpoint lets the other members verify the state of holders, and returns an error if options do not allow that.
+func (g *GroupStatus) setEarlierCheckpoint(holders seat.Set, state topology.StateID, options RecoveryOptions, order *topology.Recovery) error {
+	if order.EarlierCheckpoint = g.selectEarlierCheckpoint(holders); order.EarlierCheckpoint == (roster.Roster{}) || options.AllowsEarlierCheckpoint || options.AllowsUnsigned {
+		return nil
+	}
+	return fmt.Errorf("the surviving log of group %d, at index %d, precedes the last checkpoint, and only the member keys since roster version %d verify it; see --allow-earlier-checkpoint in the runbook",
+		g.Group, state.Index, order.EarlierCheckpoint.Version)
 }
 
 // selectEarlierCheckpoint returns the latest of the checkpoints that the holders of a log need, or zero if the present one suffices for any of them.

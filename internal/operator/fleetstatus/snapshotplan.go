@@ -61,6 +61,12 @@ func (g *GroupStatus) planSnapshotRecovery(state topology.StateID, holders seat.
 	if plan.Order.GetNamedSeats()&holders == 0 {
 		return nil, fmt.Errorf("only nodes %v have the snapshot of index %d; reconnect or readmit one of them", nodes, state.Index)
 	}
+	// A holder does not verify its own snapshot.
+	if named := plan.Order.GetNamedSeats(); named&^holders != 0 {
+		if err := g.setEarlierCheckpoint(named&holders, state, options, &plan.Order); err != nil {
+			return nil, err
+		}
+	}
 	plan.Order.UsesSnapshot = true
 	// A new machine that has a copy of the snapshot would otherwise count as the one that it replaces.
 	for i := range holders.All() {
