@@ -13,6 +13,7 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 
 ## Possible outages
 
+- In the simulator, `--allow-unsigned` passes the refusal of a lost group's only copy that lacks its roster links. The holder then takes it, and no order makes its peers follow, because they need those links.
 - The independent check with seed 52 **failed** on the code of c582e5e, with 322 violations: 303 wrong or unexpected refusals during overloads, 17 other refusals, 1 answer after 2.17 s, and 1 deleted key's share that was not erased within 60 s.
   It ran beside a build, on a host that withheld up to 42% of the CPU time. Nobody proved that this caused the refusals, or that an erasure hold caused the last. It found no invalid signature among 54,587, and lost none of 1,221 keys.
 - Recorded loads on saturated cores had 712 refused signatures, 83 late answers and 6 unserved reads or changes among 202,000 requests. Nobody proved that the saturation caused them.
