@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -55,5 +57,37 @@ func TestImportSizesItsCallsByTheCurrentRateLimit(t *testing.T) {
 	testenv.ExpectFailure(t, "An import can miss its rate limit", func(t require.TestingT) {
 		require.NoError(t, err)
 		require.LessOrEqual(t, maxCallSize, rateLimit/seat.Threshold)
+	})
+}
+
+// Only the client's topology has the rate limit, so the nodes admit every lookup that it sends. A node with the limit refuses a
+// call after it has taken tokens for a part of it, so calls beyond the limit use up the tokens that each needs from 4 members.
+func TestImportRunsNoMoreLookupsThanItsRateLimit(t *testing.T) {
+	t.Parallel()
+	const rateLimit = 20
+	var mutex sync.Mutex
+	runningLabels := map[string]bool{}
+	// No lookup is answered until this context ends.
+	held, release := context.WithTimeout(t.Context(), time.Minute)
+	defer release()
+	cluster := startImportCluster(t, 1, func(_ context.Context, _ int, request *auth.Request) error {
+		mutex.Lock()
+		if held.Err() == nil {
+			if runningLabels[request.Label] = true; len(runningLabels) > rateLimit {
+				release()
+			}
+		}
+		mutex.Unlock()
+		<-held.Done()
+		return apierror.New(apierror.Conflict, "the label names another key").WithOutcome(apierror.OutcomeRejected)
+	})
+	limited := cluster.SignTopology(func(next *topology.Topology) { next.Credentials[0].RateLimit = rateLimit })
+	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(cluster.ProfilePath), "topology.json"), limited.Document, 0o600))
+	_, err := cluster.NewClient(client.Options{Timeout: 2 * time.Minute}).ImportKeys(t.Context(), parseImports(t, 64), client.ImportOptions{})
+	mutex.Lock()
+	defer mutex.Unlock()
+	testenv.ExpectFailure(t, "A rate-limited import stores no key for minutes", func(t require.TestingT) {
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(runningLabels), rateLimit)
 	})
 }
