@@ -232,7 +232,7 @@ func runRandomFleet(t *testing.T, seed uint64, directory string, sparedCount int
 	return expected
 }
 
-const seedCount = 6
+const seedCount = 8
 
 func TestQueryHasEachChangeOnceIfOneNodeOfEachGroupSawAll(t *testing.T) {
 	t.Parallel()

@@ -98,6 +98,19 @@ func TestMirrorReportsAnEntryThatOnlyTheFirstFileMisses(t *testing.T) {
 }
 
 func TestMirrorReadsNoEarlierCommitAfterDamageToTheNewestMetaPage(t *testing.T) {
+	requireDetectionOfMetaPageDamage(t, func(mirror *kv.Mirror) error {
+		_, err := mirror.Get(makeRowKey(0))
+		return err
+	})
+}
+
+func TestMirrorLosesNoCommitWithTheNewestMetaPageOfAnOpenFile(t *testing.T) {
+	requireDetectionOfMetaPageDamage(t, func(mirror *kv.Mirror) error {
+		return mirror.Commit([]kv.Write{{Key: makeRowKey(0), Value: []byte("next")}})
+	})
+}
+
+func requireDetectionOfMetaPageDamage(t *testing.T, runOperation func(*kv.Mirror) error) {
 	const transactionOffset = 64
 	paths := newMirrorPaths(t)
 	mirror := paths.openWithRows(t)
@@ -107,8 +120,7 @@ func TestMirrorReadsNoEarlierCommitAfterDamageToTheNewestMetaPage(t *testing.T) 
 		}
 		return vfs.BlockSize + transactionOffset + 7
 	})
-	_, err := mirror.Get(makeRowKey(0))
-	require.ErrorIs(t, err, kv.ErrCorrupt)
+	require.ErrorIs(t, runOperation(mirror), kv.ErrCorrupt)
 	require.NoError(t, mirror.Close())
 	mirror = paths.openMirror(t)
 	defer mirror.Close()
