@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,10 +10,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func (c *cluster) cutLinksTo(node *simulator.Node, peers seat.Set) {
@@ -78,18 +81,40 @@ func TestWipedMemberRejoinsWithoutALinkToTheLeader(t *testing.T) {
 	c.waitForState(node, member.StateCurrent)
 }
 
-func TestLeaderThatResignedDoesNotReturnForItsLinks(t *testing.T) {
-	c := startCluster(t, onDemandSettings)
-	leader, followers := c.GetLeader(), c.listFollowers()
+// blockOnlyFullyLinkedLeader cuts one link of each follower, and drops the leader's appends, so that it resigns at its next entry.
+func (c *cluster) blockOnlyFullyLinkedLeader() (leader *simulator.Node, followers []*simulator.Node) {
+	leader, followers = c.GetLeader(), c.listFollowers()
 	for index := range 3 {
 		c.cutLinksTo(followers[index], getSeats(followers[index+3]))
 	}
 	c.dropMessages(func(p *simulator.Packet, message *member.Message) bool {
 		return p.From == leader && isRaftType(message, raftpb.MsgApp)
 	})
-	// Only this member has a link to every possible successor.
+	return leader, followers
+}
+
+func TestLeaderThatResignedDoesNotReturnForItsLinks(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	leader, _ := c.blockOnlyFullyLinkedLeader()
+	// Only this member has a link to every possible successor. The next test creates through the others.
 	leader.CreateKeys(keyid.Ed25519, 1)
 	require.False(t, c.RunUntil(30*time.Second, func() bool { return leader.GetStatus().Leader == int(leader.Seat) }))
+}
+
+// Each possible successor lacks the link to one follower, so the result does not depend on which of them wins.
+func TestMemberWithoutALinkToTheLeaderCreatesAKey(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	leader, followers := c.blockOnlyFullyLinkedLeader()
+	leader.RequireCall(c.AuthorizeRequest(auth.Request{Operation: auth.EnableKey, KeyID: c.keyID}))
+	successorIndex := slices.Index(followers, c.GetLeader())
+	require.NotEqual(t, -1, successorIndex, "the leader has not resigned")
+	linked, unlinked := followers[(successorIndex+1)%len(followers)], followers[(successorIndex+3)%len(followers)]
+	linked.CreateKeys(keyid.Ed25519, 1)
+	err := unlinked.RunCall(c.AuthorizeRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1})).Err
+	if err != nil {
+		require.ErrorContains(t, err, "not acknowledged within")
+	}
+	testenv.ExpectFailure(t, "A member without a link to the leader fails changes", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestRequestedRefreshNamesAMemberThatOnlyAPeerReaches(t *testing.T) {
