@@ -916,24 +916,36 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | fc0300d5 | `TestEachDifferenceHasItsOwnApprovers` reads the approvers from `ListChanges`. | No assertion changed. A second model checked it. |
 | 1ede5695 | `TestEmptyNamesAreAcceptedOutsideKeyDefinitions` no longer accepts an empty `namespace` in `ListKeys`. The independent checker compares a JSON error's `retryable` with its code alone. | Both asserted the former wrong behaviour. A new test requires the refusal, and the checker still repeats each unknown outcome. A second model checked it. |
 | c12b9810 | The fixture test reads the lone member's record through `GetKey`, as an unconfirmed one. The placement mock publishes its keys to the ring. | One node gives no record without a quorum now. No assertion changed. A second model checked it. |
-| "Change the KMS test to expect the exception of a pending deletion" | `Sign` must give `KMSInvalidStateException` there, instead of `DisabledException`. | It asserted the wrong exception. `TestSignReportsTheKeyStateAsKMSDoes` covers both. A second model checked it. |
+| 1edd45e2 | `Sign` must give `KMSInvalidStateException` there, instead of `DisabledException`. | It asserted the wrong exception. `TestSignReportsTheKeyStateAsKMSDoes` covers both. A second model checked it. |
 | 863d65ee | `TestCorruptLogsThatWereMovedAsideAreNotMissing` reports its error twice before it expects the logs to be moved aside. | It asserted that one unexplained error discards two intact files. The same assertions follow, and `TestOneUnexplainedErrorDiscardsNoLog` covers the first error. A second model checked it. |
 | bd4ffb35 | The planted bug `trust-missing-witness` follows its line into the function `isWitnessed`. | The same condition. A second model checked it. |
 | e494b6b7 | Tests name the number of an entry as `EntryFormat`, and the store's format is compared with the barrier's. The fixtures of `format4` start without the new barrier. | No assertion is weaker. The power cuts of the migration now cover the fixture of format 5 too. A second model checked it. `TestMembersSignBeforeTheBarrier` still covers only formats 1 to 4. |
-| 51fd311b | `TestSecondKeyRecoveryCorrectsAWrongKey` compares the roster version of no member without a log. `TestLeaderThatResignedDoesNotReturnForItsLinks` sends its creation through the former leader. | The first had compared 0 with 0. In the second, the follower has no link to one possible successor, and a member that hears no leader cannot submit a change. The barrier's entry changed who wins. Faults, timing and seeds are the same. A second model checked it. The second is **weaker** in one point: it no longer requires that this follower's creation succeeds. |
+| 51fd311b | `TestSecondKeyRecoveryCorrectsAWrongKey` compares the roster version of no member without a log. `TestLeaderThatResignedDoesNotReturnForItsLinks` sends its creation through the former leader. | The first had compared 0 with 0. In the second, the follower has no link to one possible successor, and a member that hears no leader cannot submit a change. The barrier's entry changed who wins. Faults, timing and seeds are the same. A second model checked it. The second is **weaker** in one point: it no longer requires that this follower's creation succeeds. 163ac3e3 restores that as an expected failure. |
 | 2668e647 | A conflict no longer cancels a delay, and a wrong owner signature is rejected only if the credential has signed it. Two expected failures became ordinary tests. | They asserted the old rules. The new tests require the suspension, the cancellation by the order, and both kinds of denial. A second model checked it. |
 | 02e64d45 | A snapshot may have one more chunk file. `TestReturningBranchHaltsNothingAndLosesNoKey` requires a suspended deletion at the conflict, and the cancelled one after the replacement. | The outcomes have their own chunk. The final state is the same. A second model checked it. |
-| "Expect the outcome unknown for a deletion without any owner signature" | The agent's `permission_denied` has the outcome `unknown` there. | It follows [the new rule](bug-stripped-owner-signature.md). A second model checked it. |
-| "Change a test: log its topology with fewer groups under the rules of format 5" | The setup of `TestLabelThatAnUnpushedGroupForwardedKeepsItsKey` applies that one entry under the earlier rules. | Format 6 refuses a topology with fewer groups. The state after the entry, the later steps and the assertions are the same. |
-| "Change CI: run no step with deadlines beside one that keeps all cores busy" | The CPU-bound steps run first, together. The real-time packages run beside the two end-to-end lanes. | The same steps and assertions, with [less load beside those that have deadlines](ci-on-slow-hosts.md#a-host-that-withholds-cpu-time). |
-| "Expect no rejection for owner signatures that the credential has not signed" | `TestNoOwnerChangeLocksAKey` requires `permission_denied` with the outcome `unknown` from all 7 nodes for those, and the rejection once the credential has signed them. | It follows [the same rule](bug-stripped-owner-signature.md). The key must still be unchanged, and the early transfer stay void. A second model checked it. |
-| "Change the passkey test to expect the wallet from a repeated Create" | The browser that created a wallet gets it again, without a second passkey. Another browser gets "already has the wallet". | It asserted the error of a [slow double click](bug-passkey-page-state.md). The refusal is still required. A second model checked it. |
-| "Change a test helper: read a node's epochs without the read barrier" | `waitForEpochs` sends `Dilmun-Compared`, so a node answers from its own records, as it did before the barrier. | The same condition and timeout. Three tests of expiry call it without a quorum, which the barrier needs. |
-| "Change two tests: run those that need a minimum throughput alone" | `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` and `TestConcurrentBulkCreationsWaitForEachOther` run before the parallel tests, on all cores. | The same loads, limits and assertions, changed after [provoked failures](ci-on-slow-hosts.md#a-host-that-withholds-cpu-time). On a large machine they have more CPU time than before; the paused node keeps its 2 CPUs. |
-| "Change a test: a missed revocation may name no other approvers" | `TestQueryOfAnyNodeInventsNothingAndReportsWhatItLacks` accepts no removal with the approvers of the next version, and requires a gap for it, which may name the credential. | Stricter: it had allowed [that fault](bug-audit-names-approvers-of-next-version.md). |
-| "Let no honest entry, full topology or disk reserve halt the log" and "Include a distant member in ticks, and date a new member key by uptime" | `TestEachPeerHasABudgetForTopologyDocuments` uses the new name of 3 MiB. `TestQueueTakesKeepsOrDropsARotation` passes the full entry size, and `TestCollectorReturnsReportsOrAsksForThem` no slow round trip. | The same inputs and assertions. A second model checked it. |
-| "Change a test: expect no timeout while a copy lacks a log" | `TestCopyIsFinishedOnceItHasEachLogAndStopsChanging` requires that an absent log is awaited, instead of a wait of 60 s. | It asserted [the timeout that lost logs](bug-resume-during-copy.md). |
-| "Test the upgrade of two groups from format 5 under load" | The setup of `TestUpgradeUnderLoad`, `startAgent` and `openRawClient` moved into helpers that the new test shares. | No step or assertion changed. |
-| "Change a test: skip 2,048 imports under the race detector" | The first case of the new `TestBulkImportStaysWithinTheLimitsOfRequests` runs only without the race detector. | **Weaker** there. It had not ended after 1,600 s of CPU time, and CI had never run it. The second case still imports 160 keys. |
-| "Change a test: give the concurrent ECDSA signers a virtual clock" | `TestECDSAConcurrentSigningAndRefresh` runs under `testing/synctest`, with links of 10 ms instead of 0.5 ms. | The same workers, requests and assertions, and the signatures must span the refresh. With the race detector it had failed after 671 s on a saturated machine, and now took 23 s there. It finds the race if the ring's changes take no lock. |
-| "Change two planted bugs: show their violations in scripted tests" | `expire-only-with-quorum` and `ignore-own-downtime` run a scenario instead of seeds 1 to 3,000. | The same patches and violations. **Weaker** in that CI no longer requires a seed to give exactly those. Of the first 12 link seeds, 9 catch each bug through another rule of P4, much as at 82e9f125. |
+| cad7cc46 | The agent's `permission_denied` has the outcome `unknown` there. | It follows [the new rule](bug-stripped-owner-signature.md). A second model checked it. |
+| c4f28ce7 | The setup of `TestLabelThatAnUnpushedGroupForwardedKeepsItsKey` applies that one entry under the earlier rules. | Format 6 refuses a topology with fewer groups. The state after the entry, the later steps and the assertions are the same. A second model checked it. |
+| 032e5f68 | The CPU-bound steps run first, together. The real-time packages run beside the two end-to-end lanes. | The same steps and assertions, with [less load beside those that have deadlines](ci-on-slow-hosts.md#a-host-that-withholds-cpu-time). A second model checked it. |
+| 30e8fd04 | `TestNoOwnerChangeLocksAKey` requires `permission_denied` with the outcome `unknown` from all 7 nodes for those, and the rejection once the credential has signed them. | It follows [the same rule](bug-stripped-owner-signature.md). The key must still be unchanged, and the early transfer stay void. A second model checked it. |
+| 0c472ae3 | The browser that created a wallet gets it again, without a second passkey. Another browser gets "already has the wallet". | It asserted the error of a [slow double click](bug-passkey-page-state.md). The refusal is still required. A second model checked it. |
+| a0727af9 | `waitForEpochs` sends `Dilmun-Compared`, so a node answers from its own records, as it did before the barrier. | The same condition and timeout. Three tests of expiry call it without a quorum, which the barrier needs. A second model checked it. |
+| 2d3bf1ad | `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` and `TestConcurrentBulkCreationsWaitForEachOther` run before the parallel tests, on all cores. | The same loads, limits and assertions, changed after [provoked failures](ci-on-slow-hosts.md#a-host-that-withholds-cpu-time). **Weaker** on a large machine, where they have all cores instead of 5; the paused node keeps its 2 CPUs. A second model checked it. |
+| 3e912911 | `TestQueryOfAnyNodeInventsNothingAndReportsWhatItLacks` accepts no removal with the approvers of the next version, and requires a gap for it, which may name the credential. | Stricter: it had allowed [that fault](bug-audit-names-approvers-of-next-version.md). The other gap is accepted only for a revocation. A second model checked it. |
+| f00971f8, 63ae219d | `TestEachPeerHasABudgetForTopologyDocuments` uses the new name of 3 MiB. `TestQueueTakesKeepsOrDropsARotation` passes the full entry size, and `TestCollectorReturnsReportsOrAsksForThem` no slow round trip. | The same inputs and assertions. A second model checked it. |
+| fd070d35 | `TestCopyIsFinishedOnceItHasEachLogAndStopsChanging` requires that an absent log is awaited, instead of a wait of 60 s. | It asserted [the timeout that lost logs](bug-resume-during-copy.md). A second model checked it. |
+| 3725b1d3 | The setup of `TestUpgradeUnderLoad`, `startAgent` and `openRawClient` moved into helpers that the new test shares. | No step or assertion changed. A second model checked it. |
+| 7921439c | The first case of the new `TestBulkImportStaysWithinTheLimitsOfRequests` runs only without the race detector. | **Weaker** there. It had not ended after 1,600 s of CPU time, and CI had never run it. The second case still imports 160 keys. A second model checked it. |
+| d1a27b20 | `TestECDSAConcurrentSigningAndRefresh` runs under `testing/synctest`, with links of 10 ms instead of 0.5 ms. | The same workers, requests and assertions, and the signatures must span the refresh. With the race detector it had failed after 671 s on a saturated machine, and now took 23 s there. It finds the race if the ring's changes take no lock. A second model checked it. |
+| 9aab4693 | `expire-only-with-quorum` and `ignore-own-downtime` run a scenario instead of seeds 1 to 3,000. | The same patches and violations. **Weaker** in that CI no longer requires a seed to give exactly those. Of the first 12 link seeds, 9 catch each bug through another rule of P4, much as at 82e9f125. A second model checked it. |
+| 5e639832 | The two seeded tests of `audit query` run 6 seeds instead of 8. | **Weaker**, in a commit that did not say so. A second model found it. All 8 pass, and 9a2dd896 restores them. |
+| c6643266 | The test of a damaged meta page requires the error from a read instead of a commit. | **Weaker** for the commit, although only the read shows the bug. A second model found it, and 9a2dd896 requires both. |
+| 9a2dd896 | Restores the two above. | Stricter. |
+| 163ac3e3 | `TestMemberWithoutALinkToTheLeaderCreatesAKey` shares the faults of the test of 51fd311b. It requires the creation through a follower with a link to the successor, and expects the one without to fail. | The former assertion had [held by chance](bug-change-without-a-link-to-the-leader.md). |
+| ebc08566 | `TestCopiesThatObtainRepairOfOneEpochLieInOneInterval` copies the key at each rotation instead of every 100 ms. | It had missed a rotation 12 ms before the epoch. The same assertions, and the measured interval starts up to 100 ms earlier. A second model checked it. |
+| 11651864 | The setup of the new `TestUpgradeOfTwoGroupsFromFormat5UnderLoad` repeats a refused deletion with one request ID. | Only release 82e9f125 runs at that step. No assertion on the current code changed. A second model checked it. |
+| 30e3be52 | `TestOrdersOfABackupUndoNoRevocationAndDropNoGroup` accepts only one error of `node install`. | Stricter: it had ignored every error. A second model checked it. |
+| ce570b11 | The new random procedure that installs a backup's orders compacts the log first, resets the hosts' topology, wipes members of that group, and checks their remedies. | It asserts more. The last installation is now repeated until it is confirmed. A second model checked it. |
+| 1d214cc4 | Three storage tests share the setup of their volume. | The same assertions. One volume, which its test never fills, has 8 MiB instead of 1. A second model checked it. |
+| 0aaaaae6, f0d63ef4, 7446aaed, f1c45ee3 | Setup moved into helpers that new tests share, or got a parameter. | The existing tests keep their steps, seeds and assertions. A second model checked it. |
+| 8e721b45, 9958a55b, 4b6c59db | Two import lists and one declaration changed. | No assertion changed. A second model checked it. |
+| 9c2e9368, d6151a45, e620a59b | CI compiles its later tests earlier, checks several planted bugs at once, and omits skipped tests from a failed package's output. | The same steps, seeds and expected violations. A missed bug still fails the step. A second model checked it. |
