@@ -51,5 +51,5 @@ After each it follows the remedies, stops 3 random members of each group, and ch
 Each procedure keeps 4 intact shares by construction, so the test needs no model of which keys may be lost. The cost is that two procedures never overlap.
 CI runs seed 1 with `reversal`, `backup` and `recovery`. `withdrawal` waits 60 s for a submission that cannot complete, and `reserve` needs a long series of orders, so only `-procedures` selects them.
 
-Seed 1 fails with the code of 82e9f125, which refuses the reversal after `declare-shards-lost`.
+With the code of 82e9f125, seed 1 fails at the reversal after `declare-shards-lost`, and in `backup` with seed 20 a revoked credential signs. That needed at least 4 orders: with fewer, their version was too low for the nodes.
 Other seeds found two bugs in the refusal of outdated terms: a [refused CA](bug-refused-ca-blocks-install.md), and a [member without a log](bug-wiped-member-keeps-refused-term.md).

@@ -150,8 +150,9 @@ func (o *orderTest) installOrdersOfBackup(group int) {
 		require.NoError(o.t, os.WriteFile(filepath.Join(o.Directory, name), o.readFile(filepath.Join(o.workingDirectory, backup, name)), 0o600))
 	}
 
+	// These orders must exceed the version of the nodes, so that only their history can refuse them.
 	var commandLines []string
-	for _, node := range o.shuffleMembers(group)[:2+o.random.IntN(3)] {
+	for _, node := range o.shuffleMembers(group)[:4+o.random.IntN(3)] {
 		// The node also listens on the IPv4-mapped form of its address.
 		host, _, err := net.SplitHostPort(o.GetAddresses(node).Metrics)
 		require.NoError(o.t, err)
