@@ -68,3 +68,16 @@ It has no script, and **was not run on the 32 cores of its report.** `bench` sen
 | 9 | 4,900/s | 5 | 26%, the last in the second in which the burst ended |
 
 At 1.9 to 2.5 ms of the nodes' CPU time per signature, 4,900/s need 9 to 12 cores, and the nodes had 7 or 8. Each refusal was `overloaded`, and of ECDSA. Only the last run recorded when they ended.
+
+## The scripts for the bugs of 82e9f125
+
+The 62 scripts on lost keys, undone orders, halted logs, wrong answers and the smaller bugs ran once against e620a59b, 5 at a time on 8 shared cores: **59 pass, 1 shows its bug, and 2 have a harness error.**
+The scripts on collapses at the limits were not part of that run.
+
+| script | result | adapted copy |
+| --- | --- | --- |
+| `postdated_session_certificate.py` | The [bug](bug-session-lifetime.md) is open. | |
+| `old_backup_with_root_flag_drops_group.py` | The nodes refuse the backup's topology, so the moved members have no quorum, and its `key list` fails. | If `fleet push` says "repeat those orders", it repeats the moves while the nodes run, installs them, and pushes. It passes with its control. |
+| `kms_alias_cache_ignores_namespace.py` | It requires the default namespace to follow the credential, which was the bug. | It expects the key of `staging`, or a denial, from both `FindKey` and KMS. It passes with its control. |
+
+`old_backup_with_root_flag_undoes_revocation.py` passes only because signing has no quorum after that refusal. A copy with the same repetition passes too.
