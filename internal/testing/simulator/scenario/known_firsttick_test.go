@@ -1,0 +1,37 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
+)
+
+// A member without a tick renews the evidence of every seat, also its own.
+func TestMemberThatStoppedBeforeTheFirstTickDoesNotAdmitItself(t *testing.T) {
+	c := newCluster(t, expirySettings)
+	absent, peer := c.Nodes[6], c.Nodes[0]
+	startNodes(c.Nodes[:]...)
+	c.WaitUntil(recoveryTimeout, "a leader", func() bool { return absent.GetStatus().Leader >= 0 })
+	require.Zero(t, c.GetCertifiedState().TickIndex)
+	absent.Kill()
+	c.AdvanceTime(longAbsence)
+	require.NotZero(t, c.GetCertifiedState().TickIndex)
+	admitsItself := false
+	c.dropMessages(func(p *simulator.Packet, message *member.Message) bool {
+		if p.From == absent && message.Heartbeat != nil && message.Heartbeat.Presence.Statement.Admitted.Has(absent.Seat) {
+			admitsItself = true
+		}
+		return false
+	})
+	absent.Start()
+	c.AdvanceTime(5 * time.Second)
+	require.Equal(t, member.StateExpired, absent.GetState())
+	require.Equal(t, member.StateExpired, peer.GetStatus().Seats[absent.Seat].State)
+	require.True(t, hasAlert(peer, member.AlertMemberExpired))
+	testenv.ExpectFailure(t, "A member that stopped before the first tick admits itself", func(t require.TestingT) { require.False(t, admitsItself) })
+}
