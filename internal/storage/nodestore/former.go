@@ -74,6 +74,8 @@ func (m FormerMachine) EraseHeldShares(shardCount int, lostShards ...uint32) (is
 	}
 	if isKept = slices.ContainsFunc(lostShards, func(shard uint32) bool { return keys.CountUsedSlots(shard) > 0 }); !isKept {
 		isKept, err = m.hasOtherShares(keys, shardCount)
+		// The held shards are redundant whatever an unreadable directory has.
+		isKept = isKept || err != nil
 	}
 	for shard := range uint32(shardCount) {
 		if isKept && !slices.Contains(lostShards, shard) {
