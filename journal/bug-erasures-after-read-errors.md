@@ -15,3 +15,7 @@ An archive that stays unreadable keeps the chunks that are present at each start
 A lasting bad block in the next new shard's file stops the group's key generation after a recovery order; the node's log names the remedy. Its sealing key has no third slot, so no rename could keep those shares.
 
 **Wrong guesses.** A rescue merge with a passing read error erased nothing. An unreadable rescued log can yield to the present one, but only if that matches the counter, which every commit advances.
+
+**A second model tester** found that the search for archives kept every sealing key of a former keystore if it could not list the shard directory; before, the held shards were erased.
+They now are again, and only the rest stays. Only `TestUnreadableShardDirectoryKeepsNoKeyOfAHeldShard` showed it.
+On real processes it also saw that `dilmun status` reports a healthy group while key generation waits. That [stays open](../docs/known-issues.md).

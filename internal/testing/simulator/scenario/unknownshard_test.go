@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -13,32 +14,38 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
+
+// startBesideUnreadableShard returns a recovered group, and the node that cannot read its file of the next new shard at path.
+func startBesideUnreadableShard(t *testing.T) (*cluster, *simulator.Node, string) {
+	c := startUncheckedCluster(t)
+	followers, shardCount := c.listFollowers(), len(c.GetCertifiedState().Shards)
+	survivors, lost := followers[3:], append(followers[:3:3], c.GetLeader())
+	c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool {
+		for _, entry := range listEntries(message) {
+			if entry.Record != nil {
+				c.IsolateSeats(getSeats(survivors...))
+			}
+		}
+		return true
+	})
+	c.UpdateTopology(func(next *topology.Topology) { next.Settings.SpareShards++ })
+	c.PushTopology(seat.Full)
+	c.WaitUntil(recoveryTimeout, "the new shard", func() bool { return len(c.GetCertifiedState().Shards) > shardCount })
+	c.AdvanceTime(3 * time.Second)
+	killNodes(c.Nodes[:]...)
+	node, path := lost[0], filepath.Join(simulator.ShardDirectory, shardstore.GetFileName(uint32(shardCount)))
+	require.NoError(t, node.Disk.MarkUnreadable(path, 0))
+	c.orderAdoption(c.deleteLogs(lost...), lost...)
+	c.AdvanceTime(time.Minute)
+	return c, node, path
+}
 
 func TestKeyGenerationDoesNotOverwriteAnUnreadableShardOfALostLog(t *testing.T) {
 	for name, isRemoved := range map[string]bool{"the error passes": false, "the operator removes the file": true} {
 		t.Run(name, func(t *testing.T) {
-			c := startUncheckedCluster(t)
-			followers, shardCount := c.listFollowers(), len(c.GetCertifiedState().Shards)
-			survivors, lost := followers[3:], append(followers[:3:3], c.GetLeader())
-			c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool {
-				for _, entry := range listEntries(message) {
-					if entry.Record != nil {
-						c.IsolateSeats(getSeats(survivors...))
-					}
-				}
-				return true
-			})
-			c.UpdateTopology(func(next *topology.Topology) { next.Settings.SpareShards++ })
-			c.PushTopology(seat.Full)
-			c.WaitUntil(recoveryTimeout, "the new shard", func() bool { return len(c.GetCertifiedState().Shards) > shardCount })
-			c.AdvanceTime(3 * time.Second)
-			killNodes(c.Nodes[:]...)
-			node, path := lost[0], filepath.Join(simulator.ShardDirectory, shardstore.GetFileName(uint32(shardCount)))
-			require.NoError(t, node.Disk.MarkUnreadable(path, 0))
-			c.orderAdoption(c.deleteLogs(lost...), lost...)
-			c.AdvanceTime(time.Minute)
-
+			c, node, path := startBesideUnreadableShard(t)
 			if isRemoved {
 				require.NoError(t, node.Disk.Remove(path))
 			}
@@ -50,4 +57,10 @@ func TestKeyGenerationDoesNotOverwriteAnUnreadableShardOfALostLog(t *testing.T) 
 			node.CreateKeys(keyid.Ed25519, 1)
 		})
 	}
+}
+
+func TestStatusNamesTheFileThatStopsKeyGeneration(t *testing.T) {
+	_, node, path := startBesideUnreadableShard(t)
+	status := fmt.Sprintf("%+v", node.GetStatus())
+	testenv.ExpectFailure(t, "The status omits a file that stops key generation", func(t require.TestingT) { require.Contains(t, status, filepath.Base(path)) })
 }
