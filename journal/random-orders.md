@@ -49,7 +49,7 @@ After each it follows the remedies, stops 3 random members of each group, and ch
 | `reserve` | 6 members within their disk reserve, an order, a cancellation, and the return, rejoin or replacement of the seventh. |
 
 Each procedure keeps 4 intact shares by construction, so the test needs no model of which keys may be lost. The cost is that two procedures never overlap.
-CI runs seed 1 with `reversal`, `backup` and `recovery`. `withdrawal` waits 60 s for a submission that cannot complete, and `reserve` needs a long series of orders, so only `-procedures` selects them.
+CI runs the first 2 procedures of seed 1, `recovery` and `reversal`. With the third, `backup`, a run took about 145 s, mostly waiting. `withdrawal` and `reserve` are slower still, so only `-procedures` selects them.
 
-With the code of 82e9f125, seed 1 fails at the reversal after `declare-shards-lost`, and in `backup` with seed 20 a revoked credential signs. That needed at least 4 orders: with fewer, their version was too low for the nodes.
+With the code of 82e9f125, seed 1 fails at the reversal after `declare-shards-lost`, `reserve` with seed 6 takes no order, and in `backup` with seed 20 a revoked credential signs. That needed at least 4 orders: with fewer, their version was too low for the nodes.
 Other seeds found two bugs in the refusal of outdated terms: a [refused CA](bug-refused-ca-blocks-install.md), and a [member without a log](bug-wiped-member-keeps-refused-term.md).

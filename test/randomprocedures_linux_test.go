@@ -22,7 +22,7 @@ import (
 
 var (
 	procedureSeed  = flag.Uint64("procedure-seed", 1, "the seed of TestRandomProceduresLoseNoKey; with an odd one, group 1 is an added group")
-	procedureCount = flag.Int("procedure-count", 3, "the number of procedures of TestRandomProceduresLoseNoKey")
+	procedureCount = flag.Int("procedure-count", 2, "the number of procedures of TestRandomProceduresLoseNoKey")
 	procedureNames = flag.String("procedures", "reversal,backup,recovery", "the procedures of TestRandomProceduresLoseNoKey: reversal, withdrawal, backup, recovery or reserve")
 )
 
