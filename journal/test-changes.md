@@ -939,8 +939,8 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 9aab4693 | `expire-only-with-quorum` and `ignore-own-downtime` run a scenario instead of seeds 1 to 3,000. | The same patches and violations. **Weaker** in that CI no longer requires a seed to give exactly those. Of the first 12 link seeds, 9 catch each bug through another rule of P4, much as at 82e9f125. A second model checked it. |
 | 5e639832 | The two seeded tests of `audit query` run 6 seeds instead of 8. | **Weaker**, in a commit that did not say so. A second model found it. All 8 pass, and 9a2dd896 restores them. |
 | c6643266 | The test of a damaged meta page requires the error from a read instead of a commit. | **Weaker** for the commit, although only the read shows the bug. A second model found it, and 9a2dd896 requires both. |
-| 9a2dd896 | Restores the two above. | Stricter. |
-| 163ac3e3 | `TestMemberWithoutALinkToTheLeaderCreatesAKey` shares the faults of the test of 51fd311b. It requires the creation through a follower with a link to the successor, and expects the one without to fail. | The former assertion had [held by chance](bug-change-without-a-link-to-the-leader.md). |
+| 9a2dd896 | Restores the two above. | Stricter. A second model checked it. |
+| 163ac3e3 | `TestMemberWithoutALinkToTheLeaderCreatesAKey` shares the faults of the test of 51fd311b. It requires the creation through a follower with a link to the successor, and expects the one without to fail. | The former assertion had [held by chance](bug-change-without-a-link-to-the-leader.md). A second model checked it. |
 | ebc08566 | `TestCopiesThatObtainRepairOfOneEpochLieInOneInterval` copies the key at each rotation instead of every 100 ms. | It had missed a rotation 12 ms before the epoch. The same assertions, and the measured interval starts up to 100 ms earlier. A second model checked it. |
 | 11651864 | The setup of the new `TestUpgradeOfTwoGroupsFromFormat5UnderLoad` repeats a refused deletion with one request ID. | Only release 82e9f125 runs at that step. No assertion on the current code changed. A second model checked it. |
 | 30e3be52 | `TestOrdersOfABackupUndoNoRevocationAndDropNoGroup` accepts only one error of `node install`. | Stricter: it had ignored every error. A second model checked it. |
@@ -949,3 +949,6 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 0aaaaae6, f0d63ef4, 7446aaed, f1c45ee3 | Setup moved into helpers that new tests share, or got a parameter. | The existing tests keep their steps, seeds and assertions. A second model checked it. |
 | 8e721b45, 9958a55b, 4b6c59db | Two import lists and one declaration changed. | No assertion changed. A second model checked it. |
 | 9c2e9368, d6151a45, e620a59b | CI compiles its later tests earlier, checks several planted bugs at once, and omits skipped tests from a failed package's output. | The same steps, seeds and expected violations. A missed bug still fails the step. A second model checked it. |
+| f27a6aa1 | The procedure `backup` gives 4 to 6 orders instead of 2 to 4. | Stricter: with fewer, their version alone could refuse them. A second model checked it. |
+| c8467ddd | The new `TestRandomProceduresLoseNoKey` runs 2 procedures by default instead of 3. | **Weaker**: CI no longer runs `backup`, [to save time](random-orders.md#rare-procedures). `-procedure-count 3` does. A second model checked it. |
+| 74479ff7 | The setup of the unreadable shard's test moved into a helper. | No step or assertion changed. A second model checked it. |
