@@ -80,3 +80,20 @@ that for ECDSA. Cells are p99 in ms, of 3 runs of 20 s unless the row gives a du
 In the worst runs at the peak, a generator's machine stalled. At 3 times the peak, **ECDSA can be slow or refused for up to 2 s while the members replace their keys**, here once per minute.
 The servers send 115 Mbit/s at the peak, and 376 with two nodes down. The highest resident size was 148 MB.
 [The journal](tail-latency.md#one-network) has each run.
+
+## What the bug fixes since 82e9f125 cost
+
+28 nodes and the generator ran on one machine of 32 cores: `bench --keys 300000 --rate 2000 --kill 3`, with 30% ECDSA. The versions ran alternately, for 40 s each. Nothing was invalid or refused.
+
+| measure, in 3 runs | 82e9f125 | c1f796d5 |
+| --- | --- | --- |
+| nodes' CPU time per signature, ms | 2.25, 2.26, 2.57 | 3.01, 2.03, 2.18 |
+| p99 of Ed25519, ms | 5.3, 6.0, 19.1 | 69.1, 5.1, 5.4 |
+| p99 of ECDSA, ms | 9.2, 9.7, 34.0 | 113.2, 8.5, 9.3 |
+| created keys per second, in thousands | 17.3, 15.1, 23.3 | 21.4, 21.7, 16.1 |
+| time that the cores waited for the host, s | 129, 287, 134 | 369, 10, 194 |
+
+The worst run is one of c1f796d5, and the host withheld the most CPU time in it. The runs show no cost for signing, but cannot exclude one of 10%.
+Each `bug-*.md` has the cost of its own fix.
+
+One run of c1f796d5 for 3 minutes, on a quiet machine, gave 360,000 signatures, none invalid or refused. The p99 was 1.8 ms for Schnorr and 3.1 ms for ECDSA, at 1.30 ms of CPU time per signature.
