@@ -17,6 +17,9 @@ readonly schnorr_mix=ed25519=1,bip340=1
 
 get_time_ms() { date +%s%3N; }
 
+# list_cores prints the cores that this process may use, one per line.
+list_cores() { awk '/^Cpus_allowed_list/ { print $2 }' /proc/self/status | tr , '\n' | while IFS=- read -r first last; do seq "$first" "${last:-$first}"; done; }
+
 start_cluster() { "$DILMUN" cluster up --dir "$cluster" "$@" >/dev/null; }
 
 stop_nodes() { for node in "$@"; do "$DILMUN" cluster stop-node --dir "$cluster" "$node" >/dev/null; done; }

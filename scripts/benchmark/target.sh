@@ -35,7 +35,7 @@ readonly warmup_s=5
 readonly fault_delay_s=0.3
 readonly wallet_flags=(--key-file "$keys" --owner passkey --labels --mix "ed25519=1,bip340=1,ecdsa-secp256k1=2")
 
-mapfile -t cores < <(awk '/^Cpus_allowed_list/ { print $2 }' /proc/self/status | tr , '\n' | while IFS=- read -r first last; do seq "$first" "${last:-$first}"; done)
+mapfile -t cores < <(list_cores)
 # The delay line gets the last cores to itself, and the generators those that the nodes leave.
 network_core_count=$((${#cores[@]} >= 22 ? ${#cores[@]} / 5 : ${#cores[@]} >= 20 ? 3 : ${#cores[@]} >= 10 ? 2 : 1))
 shared_core_count=$((${#cores[@]} - network_core_count))
