@@ -1,6 +1,6 @@
 // Package curve gives the scalars and points of Ed25519 and secp256k1 one API.
 // Scalars and Ed25519 points wrap library types. Points of secp256k1 are implemented here on package field, and
-// with AVX-512 most multiplications on package lanes. Both use complete formulas, and are tested against the libraries.
+// with AVX2 or AVX-512 most multiplications on package lanes. Both use complete formulas, and are tested against the libraries.
 //
 // Scalar and Point are plain values that can live on the stack. As in math/big,
 // the receiver holds the result and may alias an operand; it takes its curve

@@ -2,14 +2,11 @@
 
 package curve
 
-import "testing"
+import "github.com/dilmun-keyvault/dilmun/internal/crypto/lanes"
 
-// RunWithoutLanes calls operation on the portable path. It skips the test if that is the only one.
-func RunWithoutLanes(t testing.TB, operation func()) {
-	if !hasLanes {
-		t.Skip("this CPU lacks AVX-512")
-	}
-	hasLanes = false
-	defer func() { hasLanes = true }()
+// RunWithLanes calls operation with the first of sets, or on the portable path if there is none.
+func RunWithLanes(sets []lanes.InstructionSet, operation func()) {
+	selectLanes(sets)
+	defer selectLanes(lanes.ListInstructionSets())
 	operation()
 }

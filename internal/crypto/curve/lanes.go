@@ -12,8 +12,27 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/lanes"
 )
 
-// hasLanes selects the multiplications in this file. Only tests change it.
-var hasLanes = lanes.IsSupported()
+// Only tests change these, with selectLanes.
+var (
+	// hasLanes selects the multiplications in this file.
+	hasLanes   bool
+	laneCurves [Secp256k1 + 1]*lanes.Curve
+	laneCombs  [Secp256k1 + 1]func() *laneComb
+	// Fewer than minEachLaneCount products are faster one after another.
+	minEachLaneCount int
+)
+
+func init() { selectLanes(lanes.ListInstructionSets()) }
+
+// selectLanes selects the first of sets, or the portable path if there is none.
+func selectLanes(sets []lanes.InstructionSet) {
+	if hasLanes = len(sets) > 0; hasLanes {
+		laneCurves[Ed25519], laneCurves[Secp256k1], minEachLaneCount = sets[0].Ed25519, sets[0].Secp256k1, sets[0].PackedProductCost
+	}
+	for _, c := range IDs {
+		laneCombs[c] = sync.OnceValue(func() *laneComb { return buildLaneComb(c) })
+	}
+}
 
 // paddedBlockCount is the next multiple of lanes.Count.
 const paddedBlockCount = (combAdditionCount + lanes.Count - 1) / lanes.Count * lanes.Count
@@ -25,22 +44,18 @@ type laneComb [paddedBlockCount]lanes.Table
 // This does not compile if the padding is odd.
 const _ uint = -(combAdditionCount % 2)
 
-// laneWorkspace is zero between two multiplications, except for the public addends.
+// laneWorkspace is zero between two multiplications, except for the public values in addends and scratch.
 type laneWorkspace struct {
 	secrets struct {
 		sum, entry lanes.Point
 		digits     [combAdditionCount]lanes.Digits
 	}
 	addends [2][oddMultipleCount]lanes.Addends
+	scratch lanes.Scratch
 }
 
 var (
 	laneWorkspaces = sync.Pool{New: func() any { return new(laneWorkspace) }}
-	laneCurves     = [...]*lanes.Curve{Ed25519: lanes.Ed25519, Secp256k1: lanes.Secp256k1}
-	laneCombs      = [...]func() *laneComb{
-		Ed25519:   sync.OnceValue(func() *laneComb { return buildLaneComb(Ed25519) }),
-		Secp256k1: sync.OnceValue(func() *laneComb { return buildLaneComb(Secp256k1) }),
-	}
 	// edTwiceD is 2d, for -x^2 + y^2 = 1 + d x^2 y^2.
 	edTwiceD = parseElement("2406d9dc56dffce7198e80f2eef3d13000e0149a8283b156ebd69b9426b2f159")
 )
@@ -86,17 +101,17 @@ func (p *Point) setFromLane(c ID, source *lanes.Point, lane int) {
 // setIdentities changes the zeros in p to the identity of c.
 func setIdentities(c ID, p *lanes.Point) {
 	for lane := range lanes.Count {
-		if p[1][0][lane] = 1; c == Ed25519 {
-			p[2][0][lane] = 1
+		if laneCurves[c].SetOne(&p[1], lane); c == Ed25519 {
+			laneCurves[c].SetOne(&p[2], lane)
 		}
 	}
 }
 
 // addLanes adds up the lanes of sum that are equal modulo resultCount, which divides lanes.Count.
-func addLanes(formulas *lanes.Curve, sum, scratch *lanes.Point, resultCount int) {
+func addLanes(formulas *lanes.Curve, sum, rotated *lanes.Point, resultCount int, scratch *lanes.Scratch) {
 	for distance := lanes.Count / 2; distance >= resultCount; distance /= 2 {
-		formulas.RotateLanes(scratch, sum, distance)
-		formulas.Add(sum, sum, scratch)
+		formulas.RotateLanes(rotated, sum, distance)
+		formulas.Add(sum, sum, rotated, scratch)
 	}
 }
 
@@ -144,14 +159,15 @@ func multiplyBasesInLanes(points []Point, scalars []Scalar) {
 		}
 		eraseValue(&digits)
 	}
-	formulas, comb, sum, entry := laneCurves[c], laneCombs[c](), &w.secrets.sum, &w.secrets.entry
+	formulas, comb, sum, entry, scratch := laneCurves[c], laneCombs[c](), &w.secrets.sum, &w.secrets.entry, &w.scratch
 	setIdentities(c, sum)
 	for step := range stepCount {
 		formulas.Lookup(entry[:formulas.CoordinateCount-1], comb[step*blocksPerStep:][:blocksPerStep], &w.secrets.digits[step])
-		formulas.AddAffine(sum, sum, entry)
+		formulas.AddAffine(sum, sum, entry, scratch)
 	}
-	addLanes(formulas, sum, entry, runLength)
+	addLanes(formulas, sum, entry, runLength, scratch)
 	lanes.Finish()
+	formulas.EraseScratch(scratch)
 	for i := range scalars {
 		points[i].setFromLane(c, sum, i)
 	}
@@ -172,30 +188,31 @@ func (p *Point) multiplyPacked(scalar *Scalar, a *Point) {
 	for i := range partCount {
 		forms[i].recode(&parts[i])
 	}
-	formulas, sum, multiple, step := laneCurves[c], &w.secrets.sum[0], &w.secrets.entry[0], (*lanes.Addends)(w.secrets.entry[1:])
+	formulas, scratch := laneCurves[c], &w.scratch
+	sum, multiple, step := &w.secrets.sum[0], &w.secrets.entry[0], (*lanes.Addends)(w.secrets.entry[1:])
 	for i, coordinate := range a.getCoordinates() {
 		formulas.SetLane(multiple, i, &coordinate)
 	}
-	if sum[0][1] = 1; c == Ed25519 {
-		sum[0][2] = 1
+	if formulas.SetOne(sum, 1); c == Ed25519 {
+		formulas.SetOne(sum, 2)
 	}
-	formulas.DoublePacked(&step[0], multiple)
-	formulas.PrepareAddends(step, &step[0])
+	formulas.DoublePacked(&step[0], multiple, scratch)
+	formulas.PrepareAddends(step, &step[0], scratch)
 	for i := range oddMultipleCount {
 		if i > 0 {
-			formulas.AddPacked(multiple, multiple, &step[0])
+			formulas.AddPacked(multiple, multiple, &step[0], scratch)
 		}
-		if formulas.PrepareAddends(&w.addends[0][i], multiple); partCount == 2 {
-			lanes.PrepareLambdaAddends(&w.addends[1][i], multiple)
+		if formulas.PrepareAddends(&w.addends[0][i], multiple, scratch); partCount == 2 {
+			formulas.PrepareLambdaAddends(&w.addends[1][i], multiple, scratch)
 		}
 	}
 	for bit := max(forms[0].digitCount, forms[1].digitCount) - 1; bit >= 0; bit-- {
-		formulas.DoublePacked(sum, sum)
+		formulas.DoublePacked(sum, sum, scratch)
 		for i := range partCount {
 			if digit := forms[i].digits[bit]; digit > 0 {
-				formulas.AddPacked(sum, sum, &w.addends[i][digit/2][0])
+				formulas.AddPacked(sum, sum, &w.addends[i][digit/2][0], scratch)
 			} else if digit < 0 {
-				formulas.AddPacked(sum, sum, &w.addends[i][-digit/2][1])
+				formulas.AddPacked(sum, sum, &w.addends[i][-digit/2][1], scratch)
 			}
 		}
 	}

@@ -5,6 +5,8 @@ package curve
 // hasLanes is false in this build, so nothing calls the functions that panic. The release build has GOEXPERIMENT=simd.
 const hasLanes = false
 
+const minEachLaneCount = 0
+
 const noLanes = "curve: this build has no vector path"
 
 func multiplyBasesInLanes([]Point, []Scalar) { panic(noLanes) }

@@ -12,6 +12,7 @@ import (
 type eachWorkspace struct {
 	sum, entry lanes.Point
 	multiples  [windowSize + 1]lanes.Point
+	scratch    lanes.Scratch
 }
 
 var eachWorkspaces = sync.Pool{New: func() any { return new(eachWorkspace) }}
@@ -37,8 +38,8 @@ func multiplyEachInLanes(points []Point, scalars []Scalar) {
 		}
 	}
 	for i := 2; i < len(table); i += 2 {
-		if formulas.Double(&table[i], &table[i/2]); i < windowSize {
-			formulas.Add(&table[i+1], &table[i], &table[1])
+		if formulas.Double(&table[i], &table[i/2], &w.scratch); i < windowSize {
+			formulas.Add(&table[i+1], &table[i], &table[1], &w.scratch)
 		}
 	}
 	for firstBit := bitCount - windowWidth; firstBit >= 0; firstBit -= windowWidth {
@@ -48,12 +49,12 @@ func multiplyEachInLanes(points []Point, scalars []Scalar) {
 				formulas.CopyLane(&w.entry, &table[magnitude], lane, int64(isNegative))
 			}
 			if part == 1 {
-				lanes.MultiplyByLambda(&w.entry)
+				formulas.MultiplyByLambda(&w.entry, &w.scratch)
 			}
-			formulas.Add(&w.sum, &w.sum, &w.entry)
+			formulas.Add(&w.sum, &w.sum, &w.entry, &w.scratch)
 		}
 		for i := 0; i < windowWidth && firstBit > 0; i++ {
-			formulas.Double(&w.sum, &w.sum)
+			formulas.Double(&w.sum, &w.sum, &w.scratch)
 		}
 	}
 	lanes.Finish()

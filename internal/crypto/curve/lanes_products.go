@@ -21,6 +21,7 @@ type productWorkspace struct {
 	// multiples has one term per lane, and tables the same points by term.
 	multiples [windowSize]lanes.Point
 	tables    [MaxProductCount]lanes.Table
+	scratch   lanes.Scratch
 	secrets   struct {
 		// windowSums has, for each window in turn, the sum of all terms' entries.
 		windowSums [fullVectorCount + 1]lanes.Point
@@ -36,7 +37,7 @@ var productWorkspaces = sync.Pool{New: func() any { return new(productWorkspace)
 // sumProductsInLanes is SumProducts with one window per lane, so that all terms share one chain of doublings, on a packed point.
 func (p *Point) sumProductsInLanes(scalars []Scalar, points []Point, publicCount int) {
 	w := productWorkspaces.Get().(*productWorkspace)
-	s := &w.secrets
+	s, formulas, scratch := &w.secrets, laneCurves[Secp256k1], &w.scratch
 	var partCounts [MaxProductCount]int
 	for term := range points {
 		if requireSecp256k1(scalars[term].id, points[term].id); term < len(points)-publicCount {
@@ -57,49 +58,50 @@ func (p *Point) sumProductsInLanes(scalars []Scalar, points []Point, publicCount
 			}
 		}
 		for vector := 0; vector < len(s.windowSums) && part == 1; vector++ {
-			lanes.MultiplyByLambda(&s.windowSums[vector])
+			formulas.MultiplyByLambda(&s.windowSums[vector], scratch)
 		}
 	}
-	addLanes(lanes.Secp256k1, &s.windowSums[fullVectorCount], &s.entry, topWindowCount)
+	addLanes(formulas, &s.windowSums[fullVectorCount], &s.entry, topWindowCount, scratch)
 
 	sum, addends := &s.entry[0], (*lanes.Addends)(s.entry[1:])
-	lanes.PackLane(sum, &s.windowSums[fullVectorCount], topWindowCount-1)
+	formulas.PackLane(sum, &s.windowSums[fullVectorCount], topWindowCount-1)
 	for window := windowCount - 2; window >= 0; window-- {
-		lanes.PackLane(&addends[0], &s.windowSums[window/lanes.Count], window%lanes.Count)
-		lanes.Secp256k1.PrepareAddends(addends, &addends[0])
+		formulas.PackLane(&addends[0], &s.windowSums[window/lanes.Count], window%lanes.Count)
+		formulas.PrepareAddends(addends, &addends[0], scratch)
 		for range windowWidth {
-			lanes.Secp256k1.DoublePacked(sum, sum)
+			formulas.DoublePacked(sum, sum, scratch)
 		}
-		lanes.Secp256k1.AddPacked(sum, sum, &addends[0])
+		formulas.AddPacked(sum, sum, &addends[0], scratch)
 	}
 	p.setFromPacked(Secp256k1, sum)
+	formulas.EraseScratch(scratch)
 	eraseValue(s)
 	productWorkspaces.Put(w)
 }
 
 // buildTables gives the remaining terms the multiples of the identity.
 func (w *productWorkspace) buildTables(points []Point) {
-	first := &w.multiples[0]
+	first, formulas, scratch := &w.multiples[0], laneCurves[Secp256k1], &w.scratch
 	*first = lanes.Point{}
 	setIdentities(Secp256k1, first)
 	for lane := range points {
 		for i, coordinate := range [...]*field.Element{&points[lane].secp.x, &points[lane].secp.y, &points[lane].secp.z} {
-			lanes.Secp256k1.SetLane(&first[i], lane, coordinate)
+			formulas.SetLane(&first[i], lane, coordinate)
 		}
 	}
 	for i := 1; i < len(w.multiples); i++ {
 		if i%2 == 1 {
-			lanes.Secp256k1.Double(&w.multiples[i], &w.multiples[i/2])
+			formulas.Double(&w.multiples[i], &w.multiples[i/2], scratch)
 		} else {
-			lanes.Secp256k1.Add(&w.multiples[i], &w.multiples[i-1], first)
+			formulas.Add(&w.multiples[i], &w.multiples[i-1], first, scratch)
 		}
 	}
-	lanes.SplitLanes(&w.tables, &w.multiples)
+	formulas.SplitLanes(&w.tables, &w.multiples)
 }
 
 // addEntries adds to one vector of windowSums the entries for one part of termCount terms, which each take an equal run of lanes.
 func (w *productWorkspace) addEntries(vector, part, firstTerm, termCount int) {
-	s, lane := &w.secrets, 0
+	s, formulas, scratch, lane := &w.secrets, laneCurves[Secp256k1], &w.scratch, 0
 	for term := firstTerm; term < firstTerm+termCount; term++ {
 		for window := range lanes.Count / termCount {
 			magnitude, isNegative := s.parts[term][part].getDigit((vector*lanes.Count + window) * windowWidth)
@@ -109,10 +111,10 @@ func (w *productWorkspace) addEntries(vector, part, firstTerm, termCount int) {
 	}
 	sum, tables := &s.windowSums[vector], w.tables[firstTerm:][:termCount]
 	if s.hasSum[vector] {
-		lanes.Secp256k1.Lookup(s.entry[:len(lanes.Table{})], tables, &s.digits)
-		lanes.Secp256k1.Add(sum, sum, &s.entry)
+		formulas.Lookup(s.entry[:len(lanes.Table{})], tables, &s.digits)
+		formulas.Add(sum, sum, &s.entry, scratch)
 	} else {
-		lanes.Secp256k1.Lookup(sum[:len(lanes.Table{})], tables, &s.digits)
+		formulas.Lookup(sum[:len(lanes.Table{})], tables, &s.digits)
 	}
 	s.hasSum[vector] = true
 }

@@ -10,13 +10,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/lanes"
 )
 
 // Equal, opposite and neutral terms meet in the lanes, and each count spreads the base products differently.
 func TestLanesMatchThePortablePath(t *testing.T) {
+	sets := lanes.ListInstructionSets()
+	if len(sets) == 0 {
+		t.Skip("this CPU lacks AVX2")
+	}
 	for _, c := range curve.IDs {
 		source := rand.NewChaCha8([32]byte{4})
 		random, edgeScalars, edgePoints := rand.New(source), listEdgeScalars(t, c), listEdgePoints(t, c)
+		var computations []func() [][]byte
 		for round := range 400 {
 			count := 1 + round%(2*curve.BatchSize+1)
 			scalars, points := make([]curve.Scalar, count), make([]curve.Point, count)
@@ -29,7 +35,7 @@ func TestLanesMatchThePortablePath(t *testing.T) {
 					points[i].MultiplyBase(drawScalar(source, c))
 				}
 			}
-			compute := func() (encodings [][]byte) {
+			computations = append(computations, func() (encodings [][]byte) {
 				results := make([]curve.Point, count+2)
 				curve.MultiplyBases(results, scalars)
 				results[count].MultiplyVarTime(&scalars[0], &points[0])
@@ -44,10 +50,20 @@ func TestLanesMatchThePortablePath(t *testing.T) {
 					encodings = append(encodings, results[i].AppendUncompressed(nil))
 				}
 				return encodings
+			})
+		}
+		var expected [][][]byte
+		curve.RunWithLanes(nil, func() {
+			for _, compute := range computations {
+				expected = append(expected, compute())
 			}
-			var expected [][]byte
-			curve.RunWithoutLanes(t, func() { expected = compute() })
-			require.Equal(t, expected, compute(), "%v, round %d", c, round)
+		})
+		for i, set := range sets {
+			curve.RunWithLanes(sets[i:], func() {
+				for round, compute := range computations {
+					require.Equal(t, expected[round], compute(), "%s, %v, round %d", set.Name, c, round)
+				}
+			})
 		}
 	}
 }

@@ -13,8 +13,6 @@ const (
 	nafWidth = 5
 	// maxChunkSize bounds the points that share doublings, so that their tables stay in the L2 cache.
 	maxChunkSize = 64
-	// Fewer than minEachLaneCount products are faster one after another.
-	minEachLaneCount = 4
 )
 
 // oddMultipleCount is the number of positive digits.

@@ -1,5 +1,5 @@
 // Package lanes has the point formulas of Ed25519 and secp256k1 on vectors of 8 lanes. Package curve builds its multiplications from them.
-// All but Count need GOEXPERIMENT=simd, and a CPU for which IsSupported holds.
+// All but Count need GOEXPERIMENT=simd, and a CPU with AVX-512 or AVX2: see ListInstructionSets.
 //
 // A Point holds 8 points, and a formula acts on all of them. A packed point is an Element with one coordinate in
 // each of its first lanes, and a formula then computes its independent products at once.

@@ -6,7 +6,7 @@ package lanes
 
 import "simd/archsimd"
 
-func doubleEd25519(r, p *Point) {
+func doubleEd25519(r, p *Point, scratch *Scratch) {
 	integers := integersEd25519
 	floats := floatsEd25519
 	v0 := archsimd.LoadInt64x8Array(&p[0][0])
@@ -945,7 +945,7 @@ func doubleEd25519(r, p *Point) {
 	v928.StoreArray(&r[3][4])
 }
 
-func addEd25519(r, p, q *Point) {
+func addEd25519(r, p, q *Point, scratch *Scratch) {
 	integers := integersEd25519
 	floats := floatsEd25519
 	v0 := archsimd.LoadInt64x8Array(&p[0][0])
@@ -2155,7 +2155,7 @@ func addEd25519(r, p, q *Point) {
 	v1199.StoreArray(&r[3][4])
 }
 
-func addAffineEd25519(r, p, q *Point) {
+func addAffineEd25519(r, p, q *Point, scratch *Scratch) {
 	integers := integersEd25519
 	floats := floatsEd25519
 	v0 := archsimd.LoadInt64x8Array(&p[0][0])
@@ -3121,7 +3121,7 @@ func addAffineEd25519(r, p, q *Point) {
 	v955.StoreArray(&r[3][4])
 }
 
-func doublePackedEd25519(r, p *Element) {
+func doublePackedEd25519(r, p *Element, scratch *Scratch) {
 	integers := integersEd25519
 	floats := floatsEd25519
 	v0 := archsimd.LoadInt64x8Array(&p[0])
@@ -3466,7 +3466,7 @@ func doublePackedEd25519(r, p *Element) {
 	v334.StoreArray(&r[4])
 }
 
-func prepareAddendsEd25519(r *Addends, p *Element) {
+func prepareAddendsEd25519(r *Addends, p *Element, scratch *Scratch) {
 	integers := integersEd25519
 	floats := floatsEd25519
 	v0 := archsimd.LoadInt64x8Array(&p[0])
@@ -3673,7 +3673,7 @@ func prepareAddendsEd25519(r *Addends, p *Element) {
 	v196.StoreArray(&r[1][4])
 }
 
-func addPackedEd25519(r, p, q *Element) {
+func addPackedEd25519(r, p, q *Element, scratch *Scratch) {
 	integers := integersEd25519
 	floats := floatsEd25519
 	v0 := archsimd.LoadInt64x8Array(&p[0])

@@ -12,6 +12,7 @@ const limbCount = 5
 
 type (
 	// Element holds one field element per lane, as signed limbs whose magnitude is at most 33/32 of the radix.
+	// With AVX2, it is the memory of a narrowElement.
 	// The generator proves that every formula keeps that bound. Allocate it on the heap, which aligns the vectors.
 	Element [limbCount][Count]int64
 	// Point has the coordinates X, Y, Z and, on Ed25519, T. As an affine addend it has x, y and, on Ed25519, 2dxy.
@@ -20,43 +21,76 @@ type (
 	Addends [2]Element
 )
 
-// Curve holds the formulas that both curves have. Each sets its first argument.
+// Curve holds the formulas of one curve for one instruction set. Each sets its first argument.
 type Curve struct {
+	properties
+	// isNarrow selects the representation of narrow.go.
+	isNarrow bool
+	// The radix is 2^limbWidth, and fold is its power limbCount modulo the prime.
+	limbCount, limbWidth int
+	fold                 int64
+	Add, AddAffine       func(r, p, q *Point, scratch *Scratch)
+	Double               func(r, p *Point, scratch *Scratch)
+	DoublePacked         func(r, p *Element, scratch *Scratch)
+	PrepareAddends       func(r *Addends, p *Element, scratch *Scratch)
+	AddPacked            func(r, p, q *Element, scratch *Scratch)
+	// MultiplyByLambda applies the endomorphism of secp256k1 to p.
+	MultiplyByLambda func(p *Point, scratch *Scratch)
+	// PrepareLambdaAddends is PrepareAddends for the image of p under the endomorphism of secp256k1.
+	PrepareLambdaAddends func(r *Addends, p *Element, scratch *Scratch)
+}
+
+// properties are those of a curve that no instruction set changes.
+type properties struct {
 	field field.Field
-	// The radix is 2^limbWidth, and fold is its fifth power modulo the prime.
-	limbWidth int
-	fold      int64
 	// CoordinateCount is that of a Point. An affine addend has one less.
 	CoordinateCount int
-	Add, AddAffine  func(r, p, q *Point)
-	Double          func(r, p *Point)
-	DoublePacked    func(r, p *Element)
-	PrepareAddends  func(r *Addends, p *Element)
-	AddPacked       func(r, p, q *Element)
 	// isOdd says which coordinates of an addend change their sign with the point.
 	isOdd [3]bool
 }
 
-// The curves.
+// InstructionSet holds the curves for one kind of CPU. Its elements and tables are not valid in another.
+type InstructionSet struct {
+	Name               string
+	Ed25519, Secp256k1 *Curve
+	// PackedProductCost is the number of scalar multiplications of packed points that take as long as one of a Point.
+	PackedProductCost int
+}
+
 var (
-	Ed25519 = &Curve{
-		field: field.Ed25519, limbWidth: 51, fold: 19, CoordinateCount: 4, isOdd: [3]bool{true, false, true},
+	ed25519   = properties{field.Ed25519, 4, [3]bool{true, false, true}}
+	secp256k1 = properties{field.Secp256k1, 3, [3]bool{false, true, false}}
+
+	avx512 = InstructionSet{"AVX-512", &Curve{
+		properties: ed25519, limbCount: limbCount, limbWidth: 51, fold: 19,
 		Double: doubleEd25519, Add: addEd25519, AddAffine: addAffineEd25519, DoublePacked: doublePackedEd25519, PrepareAddends: prepareAddendsEd25519, AddPacked: addPackedEd25519,
-	}
-	Secp256k1 = &Curve{
-		field: field.Secp256k1, limbWidth: 52, fold: int64(field.Secp256k1) << 4, CoordinateCount: 3, isOdd: [3]bool{false, true, false},
+	}, &Curve{
+		properties: secp256k1, limbCount: limbCount, limbWidth: 52, fold: int64(field.Secp256k1) << 4,
 		Double: doubleSecp256k1, Add: addSecp256k1, AddAffine: addAffineSecp256k1, DoublePacked: doublePackedSecp256k1, PrepareAddends: prepareAddendsSecp256k1, AddPacked: addPackedSecp256k1,
-	}
+		MultiplyByLambda: multiplyByLambdaSecp256k1, PrepareLambdaAddends: prepareLambdaAddendsSecp256k1,
+	}, 4}
+	avx2 = InstructionSet{"AVX2", &Curve{
+		properties: ed25519, isNarrow: true, limbCount: narrowLimbCount, limbWidth: narrowLimbWidth, fold: 19 << 6,
+		Double: doubleNarrowEd25519, Add: addNarrowEd25519, AddAffine: addAffineNarrowEd25519,
+		DoublePacked: doublePackedNarrowEd25519, PrepareAddends: prepareAddendsNarrowEd25519, AddPacked: addPackedNarrowEd25519,
+	}, &Curve{
+		properties: secp256k1, isNarrow: true, limbCount: narrowLimbCount, limbWidth: narrowLimbWidth, fold: int64(field.Secp256k1) << 5,
+		Double: doubleNarrowSecp256k1, Add: addNarrowSecp256k1, AddAffine: addAffineNarrowSecp256k1,
+		DoublePacked: doublePackedNarrowSecp256k1, PrepareAddends: prepareAddendsNarrowSecp256k1, AddPacked: addPackedNarrowSecp256k1,
+		MultiplyByLambda: multiplyByLambdaNarrowSecp256k1, PrepareLambdaAddends: prepareLambdaAddendsNarrowSecp256k1,
+	}, 6}
 )
 
-// MultiplyByLambda applies the endomorphism of secp256k1 to p.
-func MultiplyByLambda(p *Point) { multiplyByLambdaSecp256k1(p) }
-
-// PrepareLambdaAddends is Secp256k1.PrepareAddends for the image of p under the endomorphism.
-func PrepareLambdaAddends(r *Addends, p *Element) { prepareLambdaAddendsSecp256k1(r, p) }
-
-// IsSupported reports whether this CPU has the instructions.
-func IsSupported() bool { return archsimd.X86.AVX512() }
+// ListInstructionSets returns those that this CPU has, the fastest first.
+func ListInstructionSets() (sets []InstructionSet) {
+	if archsimd.X86.AVX512() {
+		sets = append(sets, avx512)
+	}
+	if archsimd.X86.AVX2() {
+		sets = append(sets, avx2)
+	}
+	return sets
+}
 
 // Finish follows the last formula. The compiler uses SSE in scalar code, which is slow until then.
 func Finish() { archsimd.ClearAVXUpperBits() }
@@ -64,38 +98,61 @@ func Finish() { archsimd.ClearAVXUpperBits() }
 //go:noinline
 func copyToHeap[Table any](table Table) *Table { return &table }
 
-func (c *Curve) splitLimbs(x *field.Element) (limbs [limbCount]int64) {
+// splitLimbs sets the first c.limbCount limbs.
+func (c *Curve) splitLimbs(limbs *[narrowLimbCount]int64, x *field.Element) {
 	var reduced field.Element
+	var carry int64
 	c.field.Reduce(&reduced, x)
-	for i := range limbs {
-		limbs[i] = int64(reduced.GetBits(i*c.limbWidth, c.limbWidth))
+	for i := range c.limbCount {
+		if limbs[i] = int64(reduced.GetBits(i*c.limbWidth, c.limbWidth)) + carry; c.isNarrow {
+			carry = (limbs[i] + 1<<(narrowLimbWidth-1)) >> narrowLimbWidth
+			limbs[i] -= carry << narrowLimbWidth
+		}
 	}
-	return limbs
+}
+
+func (c *Curve) setLimb(e *Element, index, lane int, limb int64) {
+	if c.isNarrow {
+		e.asNarrow()[index][getPosition(lane)] = int32(limb)
+	} else {
+		e[index][lane] = limb
+	}
+}
+
+func (c *Curve) getLimb(e *Element, index, lane int) int64 {
+	if c.isNarrow {
+		return int64(e.asNarrow()[index][getPosition(lane)])
+	}
+	return e[index][lane]
 }
 
 // SetLane stores x in one lane of e.
 func (c *Curve) SetLane(e *Element, lane int, x *field.Element) {
-	for i, limb := range c.splitLimbs(x) {
-		e[i][lane] = limb
+	var limbs [narrowLimbCount]int64
+	c.splitLimbs(&limbs, x)
+	for i, limb := range limbs[:c.limbCount] {
+		c.setLimb(e, i, lane, limb)
 	}
 }
 
+// SetOne changes a lane of e from 0 to 1.
+func (c *Curve) SetOne(e *Element, lane int) { c.setLimb(e, 0, lane, 1) }
+
 // GetLane returns the element in one lane of e.
-func (c *Curve) GetLane(e *Element, lane int) (x field.Element) {
-	// Adding 2 * (radix^5 - fold), which is a multiple of the prime, makes each limb positive.
-	var limbs [limbCount]uint64
+func (c *Curve) GetLane(e *Element, lane int) field.Element {
+	// Adding 2 * (radix^limbCount - fold), which is a multiple of the prime, makes each limb positive.
+	var words [len(field.Element{}) + 1]uint64
 	width := uint(c.limbWidth) % 64
 	carry, mask := 2-2*c.fold, int64(1)<<width-1
-	for i := range limbs {
-		sum := carry + e[i][lane] + 2*mask
-		limbs[i], carry = uint64(sum&mask), sum>>width
+	for i := range c.limbCount {
+		sum, firstBit := carry+c.getLimb(e, i, lane)+2*mask, uint(i)*width
+		words[firstBit/64] |= uint64(sum&mask) << (firstBit % 64)
+		words[firstBit/64+1] |= uint64(sum&mask) >> 1 >> (63 - firstBit%64)
+		carry = sum >> width
 	}
-	for i := range x {
-		usedBitCount := uint(i) * (64 - width) % 64
-		x[i] = limbs[i]>>usedBitCount | limbs[i+1]<<((width-usedBitCount)%64)
-	}
-	// The last limb of secp256k1 ends above bit 255.
-	c.field.Add(&x, &x, &field.Element{limbs[4]>>(256-4*width)*uint64(c.field) + uint64(carry*c.fold)})
+	// The last limb may end above bit 255.
+	x := field.Element(words[:])
+	c.field.Add(&x, &x, &field.Element{words[len(x)]*uint64(c.field) + uint64(carry*c.fold)})
 	return x
 }
 
@@ -108,6 +165,12 @@ func (c *Curve) CopyLane(r, p *Point, lane int, sign int64) {
 	lane &= Count - 1
 	for i, mask := range signs[:c.CoordinateCount] {
 		target, source := &r[i], &p[i]
+		if c.isNarrow {
+			for j, position := 0, getPosition(lane); j < narrowLimbCount; j++ {
+				target.asNarrow()[j][position] = (source.asNarrow()[j][position] ^ int32(mask)) - int32(mask)
+			}
+			continue
+		}
 		for j := range limbCount {
 			target[j][lane] = (source[j][lane] ^ mask) - mask
 		}
@@ -116,6 +179,17 @@ func (c *Curve) CopyLane(r, p *Point, lane int, sign int64) {
 
 // RotateLanes sets lane i of r to lane (i + distance) mod Count of p.
 func (c *Curve) RotateLanes(r, p *Point, distance int) {
+	if c.isNarrow {
+		c.rotateNarrowLanes(r, p, distance)
+	} else {
+		c.rotateWideLanes(r, p, distance)
+	}
+}
+
+// A function with vectors of 512 bits may spill or clear them before any branch, so it runs only with AVX-512.
+//
+//go:noinline
+func (c *Curve) rotateWideLanes(r, p *Point, distance int) {
 	sources := archsimd.LoadInt64x8Array(&laneNumbers).Add(archsimd.BroadcastInt64x8(int64(distance))).ToBits()
 	for i := range c.CoordinateCount {
 		for j := range limbCount {
@@ -125,7 +199,16 @@ func (c *Curve) RotateLanes(r, p *Point, distance int) {
 }
 
 // PackLane sets r to the packed form of one lane of p, which is on secp256k1.
-func PackLane(r *Element, p *Point, lane int) {
+func (c *Curve) PackLane(r *Element, p *Point, lane int) {
+	if c.isNarrow {
+		packNarrowLane(r, p, lane)
+	} else {
+		packWideLane(r, p, lane)
+	}
+}
+
+//go:noinline
+func packWideLane(r *Element, p *Point, lane int) {
 	// The two permutations move x and y to lanes 0 and 1, and then z to lane 2.
 	offset := archsimd.BroadcastUint64x8(uint64(lane))
 	first := archsimd.LoadUint64x8Array(&packingLanes[0]).Add(offset)

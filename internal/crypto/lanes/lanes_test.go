@@ -12,9 +12,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
 )
 
-func requireSupport(t *testing.T) {
-	if !IsSupported() {
-		t.Skip("this CPU lacks AVX-512")
+// runWithEachSet runs test with each instruction set of this CPU.
+func runWithEachSet(t *testing.T, test func(*testing.T, InstructionSet)) {
+	for _, set := range ListInstructionSets() {
+		t.Run(set.Name, func(t *testing.T) { test(t, set) })
 	}
 }
 
@@ -24,15 +25,17 @@ func convertToInteger(x field.Element) *big.Int {
 
 // drawPoint returns coordinates that are on no curve. Most limbs are at the ends of their range, with one sign or with both.
 func (f reference) drawPoint(random *rand.Rand) *Point {
-	p, radix, maxLimb := new(Point), int64(1)<<f.curve.limbWidth, f.getMaxLimb()
+	p, radix, maxLimb := new(Point), f.getMaxLimb()/33*32, f.getMaxLimb()
 	edges := [][]int64{{maxLimb}, {-maxLimb}, {maxLimb, -maxLimb}, {maxLimb, maxLimb - 1, radix - 1, radix, 0, 1, -1, -maxLimb, 1 - maxLimb}, nil}
 	for i := range p {
 		for lane := range Count {
 			choices := edges[random.IntN(len(edges))]
-			for j := range limbCount {
-				if p[i][j][lane] = random.Int64N(2*maxLimb+1) - maxLimb; choices != nil {
-					p[i][j][lane] = choices[random.IntN(len(choices))]
+			for j := range f.curve.limbCount {
+				limb := random.Int64N(2*maxLimb+1) - maxLimb
+				if choices != nil {
+					limb = choices[random.IntN(len(choices))]
 				}
+				f.curve.setLimb(&p[i], j, lane, limb)
 			}
 		}
 	}
@@ -46,16 +49,21 @@ type reference struct {
 	curve *Curve
 }
 
-func (f reference) getMaxLimb() int64 { return 33 << f.curve.limbWidth / 32 }
+func (f reference) getMaxLimb() int64 {
+	if f.curve.isNarrow {
+		return 33 << f.curve.limbWidth / 64
+	}
+	return 33 << f.curve.limbWidth / 32
+}
 
 // read also checks the bound of the limbs, and GetLane.
 func (f reference) read(e *Element, lane int) field.Element {
 	expected, maxLimb := new(big.Int), f.getMaxLimb()
-	for i := limbCount - 1; i >= 0; i-- {
-		if limb := e[i][lane]; limb > maxLimb || limb < -maxLimb {
+	for i := f.curve.limbCount - 1; i >= 0; i-- {
+		if limb := f.curve.getLimb(e, i, lane); limb > maxLimb || limb < -maxLimb {
 			f.t.Fatalf("limb %d is %d, expected a magnitude of at most %d", i, limb, maxLimb)
 		}
-		expected.Lsh(expected, uint(f.curve.limbWidth)).Add(expected, big.NewInt(e[i][lane]))
+		expected.Lsh(expected, uint(f.curve.limbWidth)).Add(expected, big.NewInt(f.curve.getLimb(e, i, lane)))
 	}
 	x := f.curve.GetLane(e, lane)
 	if f.Reduce(&x, &x); convertToInteger(x).Cmp(expected.Mod(expected, convertToInteger(f.GetPrime()))) != 0 {
@@ -140,15 +148,19 @@ func (f reference) doubleEdwards(p coordinates) coordinates {
 }
 
 func TestSecp256k1FormulasHoldAtTheLimbBounds(t *testing.T) {
-	requireSupport(t)
-	random, f, c := rand.New(rand.NewPCG(1, 1)), reference{t, field.Secp256k1, Secp256k1}, Secp256k1
+	runWithEachSet(t, checkSecp256k1Formulas)
+}
+
+func checkSecp256k1Formulas(t *testing.T, set InstructionSet) {
+	scratch := new(Scratch)
+	random, f, c := rand.New(rand.NewPCG(1, 1)), reference{t, field.Secp256k1, set.Secp256k1}, set.Secp256k1
 	for range 1000 {
 		p, q := f.drawPoint(random), f.drawPoint(random)
 		sum, affineSum, double, image := *p, *p, *p, *p
-		c.Add(&sum, &sum, q)
-		c.AddAffine(&affineSum, &affineSum, q)
-		c.Double(&double, &double)
-		MultiplyByLambda(&image)
+		c.Add(&sum, &sum, q, scratch)
+		c.AddAffine(&affineSum, &affineSum, q, scratch)
+		c.Double(&double, &double, scratch)
+		c.MultiplyByLambda(&image, scratch)
 		for lane := range Count {
 			a, b := f.readLane(p, lane, 3), f.readLane(q, lane, 3)
 			require.Equal(t, f.addWeierstrass(a, b), f.readLane(&sum, lane, 3))
@@ -160,12 +172,12 @@ func TestSecp256k1FormulasHoldAtTheLimbBounds(t *testing.T) {
 		a, b := f.readPacked(&p[0], 3), f.readPacked(&q[0], 3)
 		var result Element
 		var addends Addends
-		c.DoublePacked(&result, &p[0])
+		c.DoublePacked(&result, &p[0], scratch)
 		require.Equal(t, f.doubleWeierstrass(a), f.readPacked(&result, 3))
-		for _, prepare := range []func(*Addends, *Element){c.PrepareAddends, PrepareLambdaAddends} {
-			prepare(&addends, &q[0])
+		for _, prepare := range []func(*Addends, *Element, *Scratch){c.PrepareAddends, c.PrepareLambdaAddends} {
+			prepare(&addends, &q[0], scratch)
 			for sign := range addends {
-				c.AddPacked(&result, &p[0], &addends[sign])
+				c.AddPacked(&result, &p[0], &addends[sign], scratch)
 				require.Equal(t, f.addWeierstrass(a, b), f.readPacked(&result, 3))
 				b[1] = f.negate(b[1])
 			}
@@ -174,15 +186,17 @@ func TestSecp256k1FormulasHoldAtTheLimbBounds(t *testing.T) {
 	}
 }
 
-func TestEd25519FormulasHoldAtTheLimbBounds(t *testing.T) {
-	requireSupport(t)
-	random, f, c := rand.New(rand.NewPCG(2, 2)), reference{t, field.Ed25519, Ed25519}, Ed25519
+func TestEd25519FormulasHoldAtTheLimbBounds(t *testing.T) { runWithEachSet(t, checkEd25519Formulas) }
+
+func checkEd25519Formulas(t *testing.T, set InstructionSet) {
+	scratch := new(Scratch)
+	random, f, c := rand.New(rand.NewPCG(2, 2)), reference{t, field.Ed25519, set.Ed25519}, set.Ed25519
 	for range 1000 {
 		p, q := f.drawPoint(random), f.drawPoint(random)
 		sum, affineSum, double := *p, *p, *p
-		c.Double(&double, &double)
-		c.Add(&sum, &sum, q)
-		c.AddAffine(&affineSum, &affineSum, q)
+		c.Double(&double, &double, scratch)
+		c.Add(&sum, &sum, q, scratch)
+		c.AddAffine(&affineSum, &affineSum, q, scratch)
 		for lane := range Count {
 			a, b := f.readLane(p, lane, 4), f.readLane(q, lane, 4)
 			require.Equal(t, f.addEdwards(a, coordinates{b[0], b[1], b[2], f.multiply(b[3], twiceD)}), f.readLane(&sum, lane, 4))
@@ -193,12 +207,12 @@ func TestEd25519FormulasHoldAtTheLimbBounds(t *testing.T) {
 		a, b := f.readPacked(&p[0], 4), f.readPacked(&q[0], 4)
 		var result Element
 		var addends Addends
-		c.DoublePacked(&result, &p[0])
+		c.DoublePacked(&result, &p[0], scratch)
 		require.Equal(t, f.doubleEdwards(a), f.readPacked(&result, 4))
-		c.PrepareAddends(&addends, &q[0])
+		c.PrepareAddends(&addends, &q[0], scratch)
 		b[3] = f.multiply(b[3], twiceD)
 		for sign := range addends {
-			c.AddPacked(&result, &p[0], &addends[sign])
+			c.AddPacked(&result, &p[0], &addends[sign], scratch)
 			require.Equal(t, f.addEdwards(a, b), f.readPacked(&result, 4))
 			b[0], b[3] = f.negate(b[0]), f.negate(b[3])
 		}

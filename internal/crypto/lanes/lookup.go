@@ -20,8 +20,14 @@ type Table [3][limbCount][field.TableSize / Count][Count]int64
 
 // SetEntry stores one coordinate of the entry of t at a public index.
 func (c *Curve) SetEntry(t *Table, index, coordinate int, x *field.Element) {
-	for i, limb := range c.splitLimbs(x) {
-		t[coordinate][i][index/Count][index%Count] = limb
+	var limbs [narrowLimbCount]int64
+	c.splitLimbs(&limbs, x)
+	for i, limb := range limbs[:c.limbCount] {
+		if c.isNarrow {
+			t.asNarrow()[coordinate][i][index/Count][index%Count] = int32(limb)
+		} else {
+			t[coordinate][i][index/Count][index%Count] = limb
+		}
 	}
 }
 
@@ -46,6 +52,15 @@ func selectLimb(entries *[field.TableSize / Count][Count]int64, indexes archsimd
 
 // Lookup sets the first coordinates of each lane of r to its entry. The tables, whose number divides Count, each serve an equal run of lanes.
 func (c *Curve) Lookup(r []Element, tables []Table, digits *Digits) {
+	if c.isNarrow {
+		c.lookupNarrow(r, tables, digits)
+	} else {
+		c.lookupWide(r, tables, digits)
+	}
+}
+
+//go:noinline
+func (c *Curve) lookupWide(r []Element, tables []Table, digits *Digits) {
 	indexes, runLength := archsimd.LoadInt64x8Array(&digits.Indexes), archsimd.BroadcastInt64x8(int64(Count/len(tables)))
 	for i := range r {
 		var x0, x1, x2, x3, x4, signs, isCleared archsimd.Int64x8
@@ -68,7 +83,16 @@ func (c *Curve) Lookup(r []Element, tables []Table, digits *Digits) {
 }
 
 // SplitLanes sets each of tables to the same lane of points, which are on secp256k1.
-func SplitLanes(tables *[Count]Table, points *[field.TableSize]Point) {
+func (c *Curve) SplitLanes(tables *[Count]Table, points *[field.TableSize]Point) {
+	if c.isNarrow {
+		splitNarrowLanes(tables, points)
+	} else {
+		splitWideLanes(tables, points)
+	}
+}
+
+//go:noinline
+func splitWideLanes(tables *[Count]Table, points *[field.TableSize]Point) {
 	// Three rounds of separating the even from the odd lanes transpose 8 vectors.
 	evenLanes := archsimd.LoadInt64x8Array(&laneNumbers).ShiftAllLeft(1).ToBits()
 	oddLanes := evenLanes.Add(archsimd.BroadcastUint64x8(1))

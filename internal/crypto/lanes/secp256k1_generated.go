@@ -6,7 +6,7 @@ package lanes
 
 import "simd/archsimd"
 
-func doubleSecp256k1(r, p *Point) {
+func doubleSecp256k1(r, p *Point, scratch *Scratch) {
 	integers := integersSecp256k1
 	floats := floatsSecp256k1
 	v0 := archsimd.LoadInt64x8Array(&p[0][0])
@@ -1129,7 +1129,7 @@ func doubleSecp256k1(r, p *Point) {
 	v1112.StoreArray(&r[1][4])
 }
 
-func addSecp256k1(r, p, q *Point) {
+func addSecp256k1(r, p, q *Point, scratch *Scratch) {
 	integers := integersSecp256k1
 	floats := floatsSecp256k1
 	v0 := archsimd.LoadInt64x8Array(&p[0][0])
@@ -2830,7 +2830,7 @@ func addSecp256k1(r, p, q *Point) {
 	v1690.StoreArray(&r[1][4])
 }
 
-func addAffineSecp256k1(r, p, q *Point) {
+func addAffineSecp256k1(r, p, q *Point, scratch *Scratch) {
 	integers := integersSecp256k1
 	floats := floatsSecp256k1
 	v0 := archsimd.LoadInt64x8Array(&p[0][0])
@@ -4333,7 +4333,7 @@ func addAffineSecp256k1(r, p, q *Point) {
 	v1492.StoreArray(&r[1][4])
 }
 
-func multiplyByLambdaSecp256k1(p *Point) {
+func multiplyByLambdaSecp256k1(p *Point, scratch *Scratch) {
 	integers := integersSecp256k1
 	floats := floatsSecp256k1
 	v0 := archsimd.LoadInt64x8Array(&p[0][0])
@@ -4500,7 +4500,7 @@ func multiplyByLambdaSecp256k1(p *Point) {
 	v156.StoreArray(&p[0][4])
 }
 
-func doublePackedSecp256k1(r, p *Element) {
+func doublePackedSecp256k1(r, p *Element, scratch *Scratch) {
 	integers := integersSecp256k1
 	floats := floatsSecp256k1
 	v0 := archsimd.LoadInt64x8Array(&p[0])
@@ -4898,7 +4898,7 @@ func doublePackedSecp256k1(r, p *Element) {
 	v387.StoreArray(&r[4])
 }
 
-func prepareAddendsSecp256k1(r *Addends, p *Element) {
+func prepareAddendsSecp256k1(r *Addends, p *Element, scratch *Scratch) {
 	integers := integersSecp256k1
 	v0 := archsimd.LoadInt64x8Array(&p[0])
 	v1 := archsimd.LoadInt64x8Array(&p[1])
@@ -4993,7 +4993,7 @@ func prepareAddendsSecp256k1(r *Addends, p *Element) {
 	v85.StoreArray(&r[1][4])
 }
 
-func prepareLambdaAddendsSecp256k1(r *Addends, p *Element) {
+func prepareLambdaAddendsSecp256k1(r *Addends, p *Element, scratch *Scratch) {
 	integers := integersSecp256k1
 	floats := floatsSecp256k1
 	v0 := archsimd.LoadInt64x8Array(&p[0])
@@ -5223,7 +5223,7 @@ func prepareLambdaAddendsSecp256k1(r *Addends, p *Element) {
 	v219.StoreArray(&r[1][4])
 }
 
-func addPackedSecp256k1(r, p, q *Element) {
+func addPackedSecp256k1(r, p, q *Element, scratch *Scratch) {
 	integers := integersSecp256k1
 	floats := floatsSecp256k1
 	v0 := archsimd.LoadInt64x8Array(&p[0])

@@ -7,7 +7,10 @@ import "fmt"
 // twiceD is 2d, for -x^2 + y^2 = 1 + d x^2 y^2.
 const twiceD = "2406d9dc56dffce7198e80f2eef3d13000e0149a8283b156ebd69b9426b2f159"
 
-var ed25519 = curve{name: "Ed25519", layout: layout{limbWidth: 51, fold: 19, foldsFactors: true, maxColumn: 0x1p111}, kernels: []kernel{
+var ed25519 = curve{name: "Ed25519", layouts: []layout{
+	{limbCount: wideLimbCount, limbWidth: 51, laneLimit: 0x1p63, maxStoredLimb: 33 << 51 / 32, fold: 19, foldsFactors: true, maxColumn: 0x1p111},
+	newNarrowLayout(19 << 6),
+}, kernels: []kernel{
 	{"double", "r, p *Point", (*program).doubleEdwards},
 	{"add", "r, p, q *Point", func(p *program) { p.addEdwards(false) }},
 	{"addAffine", "r, p, q *Point", func(p *program) { p.addEdwards(true) }},
@@ -63,13 +66,13 @@ func (p *program) expandEdwards(a element) element {
 }
 
 func (p *program) prepareEdwardsAddends() {
-	addend := p.multiply(p.expandEdwards(p.load("p")), p.loadConstants("1", "1", "2", twiceD))
+	addend := p.sumFirstLanes(laneT+1, product{p.expandEdwards(p.load("p")), p.loadConstants("1", "1", "2", twiceD)})
 	p.store("r[0]", addend)
 	p.store("r[1]", p.combineLanes(addend, sum{{1, 1}}, sum{{1, 0}}, sum{{1, 2}}, sum{{-1, 3}}))
 }
 
 func (p *program) addPackedEdwards() {
 	const a, b, d, c = 0, 1, 2, 3
-	products := p.multiply(p.expandEdwards(p.load("p")), p.load("q"))
+	products := p.sumFirstLanes(laneT+1, product{p.expandEdwards(p.load("p")), p.load("q")})
 	p.storePackedEdwards(p.combineLanes(products, sum{{1, b}, {-1, a}}, sum{{1, d}, {-1, c}}, sum{{1, d}, {1, c}}, sum{{1, b}, {1, a}}))
 }

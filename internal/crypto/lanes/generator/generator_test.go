@@ -10,11 +10,13 @@ import (
 
 func TestGeneratedFilesAreCurrent(t *testing.T) {
 	for _, c := range curves {
-		expected, err := c.generateSource()
+		files, err := c.generateFiles()
 		require.NoError(t, err)
-		actual, err := os.ReadFile(filepath.Join("..", c.getFileName()))
-		require.NoError(t, err)
-		require.True(t, string(expected) == string(actual), "%s is outdated; run go generate ./internal/crypto/lanes", c.getFileName())
+		for name, expected := range files {
+			actual, err := os.ReadFile(filepath.Join("..", name))
+			require.NoError(t, err)
+			require.True(t, string(expected) == string(actual), "%s is outdated; run go generate ./internal/crypto/lanes", name)
+		}
 	}
 }
 
@@ -22,15 +24,19 @@ func TestUnsafeFormulasAreRefused(t *testing.T) {
 	for name, record := range map[string]func(p *program, a element){
 		"a factor of 2^11":     func(p *program, a element) { p.scale(a, 1<<11) },
 		"a product of 2 limbs": func(p *program, a element) { p.multiplyLimbs(a[0], a[1]) },
-		"a sum with a residue": func(p *program, a element) { p.addLimbs(a[0], p.computeColumns([]product{{a, a}})[0].residue) },
-		"uncarried factors":    func(p *program, a element) { p.reduceColumns(p.computeColumns([]product{{p.scale(a, 512), a}})) },
+		"a sum with a residue": func(p *program, a element) {
+			p.addLimbs(a[0], wideLimbs{p}.computeColumns([]product{{a, a}})[0].residue)
+		},
+		"uncarried factors": func(p *program, a element) {
+			wideLimbs{p}.reduceColumns(wideLimbs{p}.computeColumns([]product{{p.scale(a, 512), a}}))
+		},
 		"a carry that leaves a large limb": func(p *program, a element) {
 			p.fold = 1 << 45
 			p.store("r", p.scale(a, 512))
 		},
 		"a load after a store": func(p *program, a element) { p.store("r", a); p.load("q") },
 	} {
-		p := newProgram(secp256k1.layout, &constantTables{})
+		p := newProgram(secp256k1.layouts[0], &constantTables{})
 		a := p.load("p")
 		require.Panics(t, func() { record(p, a) }, name)
 	}

@@ -12,8 +12,12 @@ type (
 
 // permute gives lane i the value of lane sources[i]. The last of sources serves the remaining lanes.
 func (p *program) permute(a element, sources ...int64) element {
-	indexes := p.emit(unbounded, "%s.ToBits()", p.loadIntegers(sources...))
-	return mapLimbs(func(i int) *value { return p.emit(a[i].bound, "%s.Permute(%s)", a[i], indexes) })
+	var positions []int64
+	for _, source := range sources {
+		positions = append(positions, p.getPosition(source))
+	}
+	indexes := p.emit(unbounded, "%s.ToBits()", p.loadIntegers(positions...))
+	return p.mapLimbs(func(i int) *value { return p.emit(a[i].bound, "%s.Permute(%s)", a[i], indexes) })
 }
 
 // combineLanes gives lane i the value of sums[i]. The remaining lanes have no meaning.
@@ -50,5 +54,5 @@ func (p *program) multiplyLanes(a element, pairs ...[2]int64) element {
 	for _, pair := range pairs {
 		left, right = append(left, pair[0]), append(right, pair[1])
 	}
-	return p.multiply(p.permute(a, left...), p.permute(a, right...))
+	return p.sumFirstLanes(len(pairs), product{p.permute(a, left...), p.permute(a, right...)})
 }

@@ -20,16 +20,24 @@ type value struct {
 	name, expression string
 	operands         []*value
 	// bound is at least the magnitude of each lane.
-	bound           float64
-	isStore, isUsed bool
+	bound               float64
+	isStatement, isUsed bool
+}
+
+func (v *value) format() string {
+	if v.isStatement {
+		return v.expression + "\n"
+	}
+	return v.name + " := " + v.expression + "\n"
 }
 
 // constantTables holds the rows of a file's constants, by the type of their lanes.
-type constantTables struct{ integers, floats []string }
+type constantTables struct{ integers, floats, narrowIntegers, words []string }
 
 // program records one kernel, and computes each distinct expression once.
 type program struct {
 	layout
+	representation
 	tables       *constantTables
 	values       []*value
 	byExpression map[string]*value
@@ -37,7 +45,11 @@ type program struct {
 }
 
 func newProgram(l layout, tables *constantTables) *program {
-	return &program{layout: l, tables: tables, byExpression: map[string]*value{}}
+	p := &program{layout: l, tables: tables, byExpression: map[string]*value{}}
+	if p.representation = (wideLimbs{p}); l.limbCount == narrowLimbCount {
+		p.representation = &narrowLimbs{program: p, addresses: map[*value]string{}}
+	}
+	return p
 }
 
 // emit records pattern, which has one %s for each operand.
@@ -55,10 +67,15 @@ func (p *program) emit(bound float64, pattern string, operands ...*value) *value
 	return v
 }
 
+// emitStatement is emit for a store or a call.
+func (p *program) emitStatement(pattern string, operands ...*value) {
+	p.emit(0, pattern, operands...).isStatement = true
+}
+
 // emitExact is emit for an integer that must not wrap around.
 func (p *program) emitExact(bound float64, pattern string, operands ...*value) *value {
 	v := p.emit(bound, pattern, operands...)
-	if !(v.bound < 0x1p63) {
+	if !(v.bound < p.laneLimit) {
 		panic(fmt.Sprintf("%s can reach %g, and overflow", v.expression, v.bound))
 	}
 	return v
@@ -73,51 +90,37 @@ func findRow(rows *[]string, row string) int {
 
 // loadIntegers returns a constant. The last of lanes fills the remaining ones.
 func (p *program) loadIntegers(lanes ...int64) *value {
-	var texts []string
+	var vector [laneCount]int64
 	var bound float64
 	for lane := range laneCount {
 		x := lanes[min(lane, len(lanes)-1)]
-		texts, bound = append(texts, fmt.Sprint(x)), max(bound, math.Abs(float64(x)))
+		vector[p.getPosition(int64(lane))], bound = x, max(bound, math.Abs(float64(x)))
 	}
-	return p.emit(bound, fmt.Sprintf("archsimd.LoadInt64x8Array(&integers[%d])", findRow(&p.tables.integers, strings.Join(texts, ", "))))
+	return p.loadLanes(vector, bound)
 }
 
-func (p *program) loadFloat(x float64) *value {
-	row := strings.Join(slices.Repeat([]string{fmt.Sprintf("%x", x)}, laneCount), ", ")
-	return p.emit(unbounded, fmt.Sprintf("archsimd.LoadFloat64x8Array(&floats[%d])", findRow(&p.tables.floats, row)))
+func formatLanes[Lane any](lanes []Lane) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(lanes), "[]"), " ", ", ")
 }
 
-// formatBody omits the values that no store needs.
-func (p *program) formatBody(curveName string) string {
-	for _, v := range slices.Backward(p.values) {
-		if v.isUsed = v.isUsed || v.isStore; v.isUsed {
-			for _, operand := range v.operands {
-				operand.isUsed = true
-			}
+// declareTables gives body a local copy of each table's pointer, which stays in a register across the stores.
+func declareTables(body, curveName string) string {
+	for _, table := range []string{"narrowIntegers", "words", "floats", "integers"} {
+		if strings.Contains(body, table) {
+			body = fmt.Sprintf("%s := %[1]s%s\n", table, curveName) + body
 		}
 	}
-	var body strings.Builder
-	for _, v := range p.values {
-		if v.isStore {
-			fmt.Fprintln(&body, v.expression)
-		} else if v.isUsed {
-			fmt.Fprintln(&body, v.name, ":=", v.expression)
-		}
-	}
-	// A local copy of a table's pointer stays in a register across the stores.
-	var declarations string
-	for _, table := range []string{"integers", "floats"} {
-		if strings.Contains(body.String(), table) {
-			declarations += fmt.Sprintf("%s := %[1]s%s\n", table, curveName)
-		}
-	}
-	return declarations + body.String()
+	return body
 }
 
 // formatDeclarations pads each table to 512 bytes or more, from which the heap aligns it to a vector.
 func (t *constantTables) formatDeclarations(curveName string) string {
-	formatTable := func(name, laneType string, rows []string) string {
-		return fmt.Sprintf("\nvar %s%s = copyToHeap([%d][Count]%s{\n{%s},\n})\n", name, curveName, max(len(rows), 8), laneType, strings.Join(rows, "},\n{"))
+	formatTable := func(name, rowType string, minRowCount int, rows []string) string {
+		if len(rows) == 0 {
+			return ""
+		}
+		return fmt.Sprintf("\nvar %s%s = copyToHeap([%d]%s{\n{%s},\n})\n", name, curveName, max(len(rows), minRowCount), rowType, strings.Join(rows, "},\n{"))
 	}
-	return formatTable("integers", "int64", t.integers) + formatTable("floats", "float64", t.floats)
+	return formatTable("integers", "[Count]int64", 8, t.integers) + formatTable("floats", "[Count]float64", 8, t.floats) +
+		formatTable("narrowIntegers", "[Count]int32", 16, t.narrowIntegers) + formatTable("words", "[Count / 2]uint64", 16, t.words)
 }

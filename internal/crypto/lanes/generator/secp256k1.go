@@ -8,7 +8,10 @@ const tripleB = 3 * 7
 // beta is the cube root of 1 with lambda * (x, y) = (beta * x, y).
 const beta = "7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee"
 
-var secp256k1 = curve{name: "Secp256k1", layout: layout{limbWidth: 52, fold: (1<<32 + 977) << 4, maxColumn: 0x1p109}, kernels: []kernel{
+var secp256k1 = curve{name: "Secp256k1", layouts: []layout{
+	{limbCount: wideLimbCount, limbWidth: 52, laneLimit: 0x1p63, maxStoredLimb: 33 << 52 / 32, fold: (1<<32 + 977) << 4, maxColumn: 0x1p109},
+	newNarrowLayout((1<<32 + 977) << 5),
+}, kernels: []kernel{
 	{"double", "r, p *Point", (*program).doubleWeierstrass},
 	{"add", "r, p, q *Point", func(p *program) { p.addWeierstrass(false) }},
 	{"addAffine", "r, p, q *Point", func(p *program) { p.addWeierstrass(true) }},
@@ -16,7 +19,7 @@ var secp256k1 = curve{name: "Secp256k1", layout: layout{limbWidth: 52, fold: (1<
 	{"doublePacked", "r, p *Element", (*program).doublePackedWeierstrass},
 	{"prepareAddends", "r *Addends, p *Element", func(p *program) { p.prepareWeierstrassAddends(p.load("p")) }},
 	{"prepareLambdaAddends", "r *Addends, p *Element", func(p *program) {
-		p.prepareWeierstrassAddends(p.multiply(p.load("p"), p.loadConstants(beta, "1")))
+		p.prepareWeierstrassAddends(p.sumFirstLanes(laneZ+1, product{p.load("p"), p.loadConstants(beta, "1")}))
 	}},
 	{"addPacked", "r, p, q *Element", (*program).addPackedWeierstrass},
 }}
