@@ -15,6 +15,18 @@ trap remove_cluster EXIT
 
 readonly schnorr_mix=ed25519=1,bip340=1
 
+# build_program takes a program of this directory, the output file, and optionally the commit against which to build it.
+build_program() (
+  cd "$(dirname "${BASH_SOURCE[0]}")/../.."
+  if [[ -n ${3:-} ]]; then
+    source_directory=$(mktemp -dp "$work_directory")
+    git archive "$3" | tar -xC "$source_directory"
+    cp -r "scripts/benchmark/$1" "$source_directory/scripts/benchmark"
+    cd "$source_directory"
+  fi
+  export GOTOOLCHAIN=auto && source scripts/release.env && go build -o "$2" "./scripts/benchmark/$1"
+)
+
 get_time_ms() { date +%s%3N; }
 
 # list_cores prints the cores that this process may use, one per line.

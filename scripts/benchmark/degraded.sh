@@ -10,28 +10,17 @@
 #   profile:2600   saturate, while perf records the members into the file PROFILE_PATH
 #   idle:SECONDS   no load
 #
-# Variables, with their defaults below:
+# Variables, with their defaults below and in pinned.sh:
 #   DILMUN, BENCH  the binaries of the nodes and of the generator
 #   MEMBER_COUNT   the live members, from 4 to 7
 #   SLOW_MEMBER    1 gives the last member one core
 #   NODE_GODEBUG   the members' GODEBUG; empty for AVX-512
 #   BENCH_FLAGS    further flags of `dilmun bench`
 [[ -n ${IS_ISOLATED:-} ]] || IS_ISOLATED=1 exec unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"
-source "$(dirname "$0")/common.sh"
-: "${BENCH:=$DILMUN}" "${MEMBER_COUNT:=4}" "${SLOW_MEMBER:=0}" "${NODE_GODEBUG=cpu.avx512f=off}" "${BENCH_FLAGS:=}"
-: "${WARMUP_S:=3}" "${DURATION_S:=8}" "${CLIENT_COUNT:=20}" "${KEY_COUNT:=3000}"
+source "$(dirname "$0")/pinned.sh"
+: "${WARMUP_S:=3}" "${DURATION_S:=8}" "${CLIENT_COUNT:=20}" "${BENCH_FLAGS:=}"
 
-mapfile -t cores < <(list_cores)
-mapfile -t members < <(seq 0 $((MEMBER_COUNT - 1)))
-readonly node_core_count=$((${#cores[@]} - 2)) half_ecdsa=ed25519=1,ecdsa-secp256k1=1
-
-start_member() {
-  local second_index=$((2 * $1 + ($1 == MEMBER_COUNT - 1 && SLOW_MEMBER ? 0 : 1)))
-  GOMAXPROCS=2 GODEBUG=$NODE_GODEBUG taskset -c "${cores[2 * $1 % node_core_count]},${cores[second_index % node_core_count]}" \
-    "$DILMUN" cluster start-node --dir "$cluster" "$1" >/dev/null
-}
-
-get_member_pids() { for node in "${members[@]}"; do echo "$(<"$cluster/nodes/$node/node.pid")"; done; }
+readonly half_ecdsa=ed25519=1,ecdsa-secp256k1=1
 
 # sample_members prints the counters whose differences describe a phase. Steal and idle time are those of the members' cores.
 sample_members() {
@@ -45,7 +34,7 @@ sample_members() {
 measure_load() {
   local start_at=$((EPOCHSECONDS + 2 + WARMUP_S + CLIENT_COUNT / 200)) generator_pid first last
   # shellcheck disable=SC2086
-  GOGC=off GOMEMLIMIT=2GiB taskset -c "${cores[-2]},${cores[-1]}" "$BENCH" bench --json --key-file "$keys" --clients "$CLIENT_COUNT" --seed "$RANDOM" \
+  GOGC=off GOMEMLIMIT=2GiB taskset -c "$client_cores" "$BENCH" bench --json --key-file "$keys" --clients "$CLIENT_COUNT" --seed "$RANDOM" \
     --rate "$2" --start-at "$start_at" --warmup "${WARMUP_S}s" --duration "${DURATION_S}s" $BENCH_FLAGS "${@:3}" >"$work_directory/summary.json" &
   generator_pid=$!
   sleep "$(awk "BEGIN { print $start_at - $EPOCHREALTIME }")"
@@ -66,18 +55,7 @@ measure_load() {
      idle_percent: get_percent("idle"), steal_percent: get_percent("steal"), resident_mb: $resident_mb}' "$work_directory/summary.json"
 }
 
-ip link set lo up
-mkdir -p /dev/shm/dilmun-0 && mount -t tmpfs -o mode=700 tmpfs /dev/shm/dilmun-0
-start_cluster --spare-shards 2
-"$BENCH" bench --key-file "$keys" --keys "$KEY_COUNT" --mix ed25519=1,bip340=1,ecdsa-secp256k1=2 --rate 0 --duration 1ms &>/dev/null
-"$DILMUN" cluster down --dir "$cluster" >/dev/null
-starter_pids=()
-for node in "${members[@]}"; do
-  start_member "$node" &
-  starter_pids+=($!)
-done
-wait "${starter_pids[@]}"
-for node in "${members[@]}"; do wait_until_ready "$node"; done
+start_pinned_group
 for phase in "$@"; do
   IFS=: read -r name rate <<<"$phase"
   case $name in

@@ -4,14 +4,9 @@
 #
 # Usage: sdk-cost.sh COMMIT        NODE_CPUS and CLIENT_CPUS are lists for taskset.
 source "$(dirname "$0")/common.sh"
-checkout=$(realpath "$(dirname "$0")/../..")
 
-mkdir "$work_directory/source"
-git -C "$checkout" archive "${1:?expected a commit}" | tar -xC "$work_directory/source"
-cp -r "$checkout/scripts/benchmark/sdkcost" "$work_directory/source/scripts/benchmark"
-build_probe() { (cd "$1" && export GOTOOLCHAIN=auto && source scripts/release.env && go build -o "$work_directory/$2" ./scripts/benchmark/sdkcost); }
-build_probe "$work_directory/source" old
-build_probe "$checkout" new
+build_program sdkcost "$work_directory/old" "${1:?expected a commit}"
+build_program sdkcost "$work_directory/new"
 
 taskset -c "${NODE_CPUS:-0-2}" "$DILMUN" cluster up --dir "$cluster" >/dev/null
 for scheme in ed25519 bip340 ecdsa-secp256k1; do
