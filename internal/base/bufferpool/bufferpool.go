@@ -2,7 +2,10 @@
 // otherwise cause most of a node's garbage collections.
 package bufferpool
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // Sizes from MinSize to maxSize are pooled, rounded up to a multiple of MinSize.
 const (
@@ -24,6 +27,17 @@ func Get(size int) []byte {
 		return (*buffer)[:size]
 	}
 	return make([]byte, size, class*MinSize)
+}
+
+// Grow is slices.Grow for a buffer to which no other reference exists. It recycles the memory that it replaces.
+func Grow(buffer []byte, addedSize int) []byte {
+	size := len(buffer) + addedSize
+	if size <= cap(buffer) || size < MinSize {
+		return slices.Grow(buffer, addedSize)
+	}
+	grown := append(Get(max(size, 2*len(buffer)))[:0], buffer...)
+	Put(buffer)
+	return grown
 }
 
 // Put recycles buffer, to which no other reference may remain. It does not zero it.

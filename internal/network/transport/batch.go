@@ -45,9 +45,10 @@ func (b *WriteBatch) ReleaseWrites() {
 	}
 }
 
-// flushSocket flushes s now, or at the end of the hold. b may be nil.
+// flushSocket flushes s now, or at the end of the hold. b may be nil. From the size of a TLS record on, the system
+// call costs less than copying the data to a larger buffer, or reading it after it has left the CPU's cache.
 func (b *WriteBatch) flushSocket(s *socket) {
-	if b == nil || !b.addSocket(s) {
+	if b == nil || s.getUnsentSize() >= maxRecordSize || !b.addSocket(s) {
 		s.flush()
 	}
 }

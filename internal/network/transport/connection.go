@@ -55,7 +55,13 @@ func (c *connection) hasProvenKeys(keys []roster.Key) bool {
 
 // queueFrame encrypts payload into the socket's buffer, unless that holds maxUnsentSize bytes.
 func (c *connection) queueFrame(payload []byte, maxUnsentSize int) bool {
-	return c.socket.getUnsentSize() < maxUnsentSize && c.writer.writeFrame(payload) == nil
+	if c.socket.getUnsentSize() >= maxUnsentSize {
+		return false
+	}
+	if len(payload) > maxRecordSize {
+		c.socket.reserveBuffer(computeCiphertextSize(len(payload)))
+	}
+	return c.writer.writeFrame(payload) == nil
 }
 
 // retire ends this side's frames with close_notify. The peer then retires its

@@ -19,6 +19,9 @@ const frameHeaderSize = 4
 // maxRecordSize is the plaintext limit of one TLS record (RFC 8446, section 5.1).
 const maxRecordSize = 16 << 10
 
+// recordOverhead is the header, the content type and the tag of a TLS 1.3 record.
+const recordOverhead = 5 + 1 + 16
+
 // frameReader decodes frames from an untrusted stream.
 type frameReader struct {
 	source io.Reader
@@ -47,13 +50,20 @@ type frameWriter struct {
 	record []byte
 }
 
-// writeFrame joins the header with the start of payload, so that a small frame is one TLS record.
+// writeFrame joins the header with a payload that fits in the same TLS record, and copies no larger one.
 func (w *frameWriter) writeFrame(payload []byte) error {
-	split := min(len(payload), maxRecordSize-frameHeaderSize)
-	w.record = append(binary.BigEndian.AppendUint32(w.record[:0], uint32(len(payload))), payload[:split]...)
+	w.record = binary.BigEndian.AppendUint32(w.record[:0], uint32(len(payload)))
+	if frameHeaderSize+len(payload) <= maxRecordSize {
+		w.record, payload = append(w.record, payload...), nil
+	}
 	_, err := w.target.Write(w.record)
-	if err == nil && split < len(payload) {
-		_, err = w.target.Write(payload[split:])
+	if err == nil && len(payload) > 0 {
+		_, err = w.target.Write(payload)
 	}
 	return err
+}
+
+// computeCiphertextSize returns the size of the full TLS records of a large frame, with that of its header.
+func computeCiphertextSize(payloadSize int) int {
+	return frameHeaderSize + payloadSize + (payloadSize/maxRecordSize+2)*recordOverhead
 }

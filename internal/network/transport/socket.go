@@ -10,14 +10,13 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/network/tcpdial"
 )
 
 const (
-	// maxRetainedBufferSize bounds the capacity that an empty send buffer keeps.
-	maxRetainedBufferSize = 256 << 10
 	// maxTransferSize bounds one non-blocking system call, which cannot be preempted.
 	maxTransferSize = 256 << 10
 	// From maxBBRRoundTrip on, 4 packets per round trip carry at most 160 messages per second.
@@ -177,9 +176,16 @@ func (s *socket) Write(data []byte) (int, error) {
 	if s.isClosed {
 		return 0, net.ErrClosed
 	}
-	s.pending = append(s.pending, data...)
+	s.pending = append(bufferpool.Grow(s.pending, len(data)), data...)
 	s.unsentSize += len(data)
 	return len(data), nil
+}
+
+// reserveBuffer makes room for the next size bytes in one step.
+func (s *socket) reserveBuffer(size int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pending = bufferpool.Grow(s.pending, size)
 }
 
 // writeBlocking makes an ordinary system call only for what writeNonBlocking has left.
@@ -284,9 +290,12 @@ func (s *socket) takePending() []byte {
 	return batch
 }
 
+// recycleBuffer leaves a large buffer to the next message of any connection, while it is in the CPU's cache.
 func (s *socket) recycleBuffer(batch []byte) {
-	if cap(batch) <= maxRetainedBufferSize {
+	if cap(batch) < bufferpool.MinSize {
 		s.spare = batch[:0]
+	} else {
+		bufferpool.Put(batch)
 	}
 }
 
