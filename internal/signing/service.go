@@ -99,12 +99,20 @@ func (s *Service) Receive(from seat.Index, payload []byte) {
 	}
 }
 
+// signerMessage stands for any message between signers. It is constant.
+var signerMessage = wire.Message{Kind: wire.KindRound}
+
 func (s *Service) handleMessage(from seat.Index, m *wire.Message, size int) {
 	if s.Signer.IsClosed() {
 		return
 	}
 	s.Signer.RecordMessage(from)
-	s.Coordinator.HandleMessage(from, m)
+	// The coordinator moves its argument to the heap. Of these kinds it needs only the sender.
+	if m.Kind == wire.KindRound || m.Kind == wire.KindPairwise {
+		s.Coordinator.HandleMessage(from, &signerMessage)
+	} else {
+		s.Coordinator.HandleMessage(from, new(*m))
+	}
 	if !m.Kind.IsForCoordinator() {
 		s.Signer.HandleMessage(from, m, size)
 	}

@@ -63,17 +63,15 @@ func (s *Session) verifyStart() {
 // superviseWait declines a session that still waits at endTime, or after RetryAfter in overload. Until then it holds its
 // client's credit. An immediate refusal would bring the next request, and precede the other signers' StatusQueued.
 func (s *Session) superviseWait(endTime time.Time) {
-	s.owner.Scheduler.AfterFunc(min(endTime.Sub(s.owner.Scheduler.Now()), admission.RetryAfter), func() {
-		s.RunTask(func() {
-			if !s.isWaiting {
-				return
-			}
-			if s.hasExpired = !s.owner.Scheduler.Now().Before(endTime); s.hasExpired || s.queue.GetLoad().IsOverloaded {
-				s.DeclineAttempt(wire.StatusOverloaded)
-			} else {
-				s.superviseWait(endTime)
-			}
-		})
+	s.setTimer(min(endTime.Sub(s.owner.Scheduler.Now()), admission.RetryAfter), func() {
+		if !s.isWaiting {
+			return
+		}
+		if s.hasExpired = !s.owner.Scheduler.Now().Before(endTime); s.hasExpired || s.queue.GetLoad().IsOverloaded {
+			s.DeclineAttempt(wire.StatusOverloaded)
+		} else {
+			s.superviseWait(endTime)
+		}
 	})
 }
 

@@ -12,9 +12,9 @@ import (
 // SendRound sends a payload to another signer. If it cannot be queued, the
 // session aborts with that signer as the suspect and SendRound returns false.
 func (s *Session) SendRound(to seat.Index, payload []byte) bool {
-	if !s.isEnded && !s.owner.Send(to, &wire.Message{
-		Kind: wire.KindRound, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Origin: s.id.origin, Binding: s.id.binding, Payload: payload,
-	}) {
+	// Unlike Send, Encode lets the message and its payload stay on the stack.
+	m := wire.Message{Kind: wire.KindRound, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Origin: s.id.origin, Binding: s.id.binding, Payload: payload}
+	if !s.isEnded && !s.owner.SendEncoded(to, m.Encode()) {
 		s.AbortAttempt(seat.NewSet(to))
 	}
 	return !s.isEnded
@@ -89,9 +89,7 @@ func (s *Session) endSession() {
 		return
 	}
 	s.isEnded = true
-	if s.stallTimer != nil {
-		s.stallTimer.Stop()
-	}
+	s.stopTimer()
 	if s.Handler != nil {
 		s.Handler.EraseSecrets()
 	}

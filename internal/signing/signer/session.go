@@ -53,6 +53,8 @@ type Session struct {
 	owner      *Signer
 	serializer scheduler.Serializer
 	id         sessionID
+	// creatorCount counts a session that has rounds until its expiry. It is constant.
+	creatorCount *admission.Account
 	// requester is nil until the start has arrived.
 	requester *requester
 
@@ -94,8 +96,8 @@ type Session struct {
 	isEnded     bool
 	// hasLinkReport is set by scheduleLinkReport.
 	hasLinkReport bool
-	// stallTimer runs while a protocol with rounds does.
-	stallTimer scheduler.Timer
+	// timer belongs to superviseWait while the session waits for admission, and detects a stall while a protocol with rounds runs.
+	timer scheduler.Timer
 	// approval is the last round of approval requests.
 	approval approvalRound
 }
@@ -162,6 +164,19 @@ func (s *Session) RunTask(task func()) {
 			task()
 		}
 	})
+}
+
+// setTimer replaces the timer by one that runs task after delay, unless the session has ended by then.
+func (s *Session) setTimer(delay time.Duration, task func()) {
+	s.stopTimer()
+	s.timer = s.owner.Scheduler.AfterFunc(delay, func() { s.RunTask(task) })
+}
+
+func (s *Session) stopTimer() {
+	if s.timer != nil {
+		s.timer.Stop()
+		s.timer = nil
+	}
 }
 
 // startAtEpoch waits for a share that is one epoch behind, and only then makes the checks that can change meanwhile.
@@ -246,7 +261,7 @@ func (s *Session) startProtocol(key *keyring.Key) {
 	if wire.HasRounds(s.id.scheme) {
 		s.sendReply(wire.StatusAccepted, nil)
 		// The stall query of a distant coordinator would come a round trip later.
-		s.stallTimer = s.owner.Scheduler.AfterFunc(probeTimeout, func() { s.RunTask(func() { s.inspectStall() }) })
+		s.setTimer(probeTimeout, func() { s.inspectStall() })
 	}
 	s.owner.protocols[s.id.scheme].StartSession(s, s.start.Payload)
 	s.deliverEarlyRounds()

@@ -70,6 +70,8 @@ type Signer struct {
 	// mutex is never held while a message is sent or a task runs.
 	mutex    sync.Mutex
 	sessions map[sessionID]*Session
+	// expiring holds the newest sessions. It is nil after their expiry.
+	expiring *expiryGroup
 	// approvals holds the sessions that await a wire.KindApprovalReply, by the AttemptID of their request.
 	approvals map[uint64]*Session
 	// requesters has an entry for each member and each attached client.
@@ -126,16 +128,9 @@ func (s *Signer) openSession(id sessionID, creatorCount *admission.Account) *Ses
 	defer s.mutex.Unlock()
 	found := s.sessions[id]
 	if found == nil && s.chargeAccount(creatorCount, 1, maxRememberedSessionCount) {
-		found = &Session{owner: s, id: id}
+		found = &Session{owner: s, id: id, creatorCount: creatorCount}
 		s.sessions[id] = found
-		now := s.Scheduler.Now()
-		s.Scheduler.AfterFunc(now.Truncate(expiryStep).Add(expiryStep+sessionTimeout).Sub(now), func() {
-			s.mutex.Lock()
-			delete(s.sessions, id)
-			s.mutex.Unlock()
-			creatorCount.Release(1)
-			found.serializer.RunTask(found.endSession)
-		})
+		s.scheduleExpiryLocked(found)
 	}
 	return found
 }

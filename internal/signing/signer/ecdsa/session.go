@@ -126,7 +126,7 @@ func (e *session) sendCommitments(peers seat.Set) bool {
 	for peer := range peers.All() {
 		e.committedTo = e.committedTo.With(peer)
 		message := wire.ECDSACommitment{VOLE: e.lease.IDs[peer], Commitment: e.signer.GetCommitment()}
-		if !e.session.SendRound(peer, encodeRound(wire.RoundCommitment, &message)) {
+		if !sendRound(e.session, peer, wire.RoundCommitment, &message) {
 			return false
 		}
 	}
@@ -144,15 +144,16 @@ func (e *session) sendOpenings() bool {
 	}
 	for peer := range e.lease.Peers.All() {
 		message := wire.ECDSAOpening{VOLE: e.lease.IDs[peer], Opening: openings[peer]}
-		if !e.session.SendRound(peer, encodeRound(wire.RoundOpening, &message)) {
+		if !sendRound(e.session, peer, wire.RoundOpening, &message) {
 			return false
 		}
 	}
 	return true
 }
 
-func encodeRound[T any](round byte, message *T) []byte {
-	return wire.AppendFixed(append(make([]byte, 0, 1+unsafe.Sizeof(*message)), round), message)
+func sendRound[T any](s *signer.Session, peer seat.Index, round byte, message *T) bool {
+	var buffer [1 + unsafe.Sizeof(wire.ECDSAOpening{})]byte
+	return s.SendRound(peer, wire.AppendFixed(append(buffer[:0], round), message))
 }
 
 // abortSession destroys setups only after a pairwise check. A joint check uses no
