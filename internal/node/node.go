@@ -98,6 +98,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	processors.EnableAdaptation()
+	processors.EnableYielding()
 	gcpacer.Start()
 	return runNode(ctx, config, logger)
 }

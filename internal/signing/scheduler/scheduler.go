@@ -2,7 +2,6 @@
 package scheduler
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +18,7 @@ type Scheduler interface {
 	AfterFunc(delay time.Duration, task func()) Timer
 	// Submit runs a CPU-bound task soon. It neither blocks nor runs task itself.
 	Submit(task func())
-	// SubmitBackground is Submit for a precomputation, which the other tasks may overtake.
+	// SubmitBackground is Submit for a precomputation, which the other tasks may overtake. A long one calls processors.YieldToForeground between its steps.
 	SubmitBackground(task func())
 }
 
@@ -41,12 +40,8 @@ func (System) Submit(task func()) { go task() }
 
 func (System) SubmitBackground(task func()) { go task() }
 
-const (
-	// workerQueueLength exceeds the number of tasks that the peers' memory budgets admit.
-	workerQueueLength = 1 << 15
-	// maxBackgroundWait is the time for which other tasks may overtake a backlog of background tasks. The stock of VOLEs lasts 5 times as long.
-	maxBackgroundWait = 100 * time.Millisecond
-)
+// workerQueueLength exceeds the number of tasks that the peers' memory budgets admit.
+const workerQueueLength = 1 << 15
 
 // WriteBatch is transport.WriteBatch.
 type WriteBatch interface {
@@ -55,7 +50,7 @@ type WriteBatch interface {
 }
 
 // WorkerPool is the default Scheduler. A fixed number of workers keeps signing in FIFO order and leaves the runtime's queues
-// short for the network readers. Background tasks leave one CPU free, because the runtime polls the network only when a CPU is idle, or every 10 ms.
+// short for the network readers. Background tasks may use every CPU, because they yield it to all other goroutines.
 type WorkerPool struct {
 	System
 	// Writes may be set before the first task.
@@ -73,12 +68,11 @@ func StartWorkerPool() *WorkerPool {
 	return pool
 }
 
-// addWorkers starts one worker per CPU, and one background worker fewer, but at least one. It also follows a CPU quota that is raised later.
+// addWorkers starts one worker and one background worker per CPU. It also follows a CPU quota that is raised later.
 func (p *WorkerPool) addWorkers() {
 	for count := p.workerCount.Load(); count < int64(processors.GetMaxCount()) && p.workerCount.CompareAndSwap(count, count+1); count++ {
-		if p.workers.Go(p.runWorker); count != 1 {
-			p.workers.Go(p.runBackgroundWorker)
-		}
+		p.workers.Go(p.runWorker)
+		p.workers.Go(p.runBackgroundWorker)
 	}
 }
 
@@ -111,31 +105,14 @@ func (p *WorkerPool) runWorker() {
 }
 
 func (p *WorkerPool) runBackgroundWorker() {
-	var backlogTime time.Time
-	for hasBacklog := false; ; hasBacklog = len(p.backgroundTasks) > 0 {
+	for {
 		select {
 		case task := <-p.backgroundTasks:
-			if !hasBacklog {
-				backlogTime = time.Now()
-			}
-			for mayYield := hasBacklog || len(p.tasks) > 0; mayYield && time.Since(backlogTime) < maxBackgroundWait; mayYield = p.runQueuedTask() {
-				runtime.Gosched()
-			}
+			processors.YieldToForeground()
 			p.runTask(task)
 		case <-p.stopped:
 			return
 		}
-	}
-}
-
-// runQueuedTask reports whether a task of Submit was waiting.
-func (p *WorkerPool) runQueuedTask() bool {
-	select {
-	case task := <-p.tasks:
-		p.runBatchedTask(task)
-		return true
-	default:
-		return false
 	}
 }
 

@@ -146,6 +146,7 @@ func (o *otParty) requestVOLEs(count int) (messages []assisted.Message) {
 	for ; count > 0; count -= otBatchSize {
 		body := bufferpool.Get(min(count, otBatchSize) * vole.RequestSize)[:0]
 		for range min(count, otBatchSize) {
+			processors.YieldToForeground()
 			pending, extended, _ := vole.Start(body, o.receiver) // Only an erased receiver fails.
 			o.requested, body = append(o.requested, pending), extended
 		}
@@ -174,6 +175,7 @@ func (o *otParty) answerRequests(body []byte) ([]assisted.Message, error) {
 	}
 	answer := bufferpool.Get(len(body) / vole.RequestSize * (sequenceSize + vole.ResponseSize))[:0]
 	for request := range slices.Chunk(body, vole.RequestSize) {
+		processors.YieldToForeground()
 		pending, extended, err := vole.Respond(append(answer, request[:sequenceSize]...), o.sender, request)
 		if err != nil {
 			return nil, err
@@ -208,6 +210,7 @@ func finishVOLEs[Pending any](o *otParty, queue *[]Pending, body []byte, size in
 	}
 	halves := make([]vole.Half, len(body)/(sequenceSize+size))
 	for i := range halves {
+		processors.YieldToForeground()
 		half, err := finish(&(*queue)[i], body[i*(sequenceSize+size)+sequenceSize:][:size])
 		if err != nil {
 			clear(halves)

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package processors
+
+// waitForNetworkPoll does nothing without eventfd.
+func waitForNetworkPoll() {}
