@@ -70,6 +70,14 @@ func (n exchangeName) getSource() source {
 	return sourceHelpers
 }
 
+// countInFlight returns the number of VOLEs that R has requested from an OT setup, which may be nil, and has not stored.
+func (e *exchange) countInFlight() int {
+	if e == nil {
+		return 0
+	}
+	return int(e.requestedCount - e.storedCount)
+}
+
 // findExchangeLocked ignores name.Count, which the channel keys of a batch cover.
 func (p *Pool) findExchangeLocked(name exchangeName) *exchange {
 	for _, e := range p.exchanges {

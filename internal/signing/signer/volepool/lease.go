@@ -81,6 +81,7 @@ func (p *Pool) openLeaseLocked(lease *Lease, receivedTokens, sentTokens *[seat.C
 	p.resetUnauthorizedLinksLocked()
 	wasIdle := p.isIdleLocked()
 	p.requiredGeneration, p.lastUseTime = max(p.requiredGeneration, lease.MinGeneration), p.getTime()
+	p.dailySessions.addEvents(reserveWeight, p.lastUseTime, minimumPeriod)
 	// The reserve grows in steps.
 	if p.sessions.addEvents(reserveWeight, p.lastUseTime, reserveAge)%minBatchSize == 1 || wasIdle {
 		p.scheduleSweepLocked(sweepDelay)
@@ -98,6 +99,7 @@ func (p *Pool) openLeaseLocked(lease *Lease, receivedTokens, sentTokens *[seat.C
 	for peer := range lease.Peers.All() {
 		link, received, sent := &p.links[peer], &receivedTokens[peer], &sentTokens[peer]
 		link.demand.addEvents(1, p.lastUseTime, demandPeriod)
+		link.owedCount++
 		if *sent != (wire.VOLEToken{}) {
 			p.redeemTokenLocked(lease, link.sent.findVOLE(sent.ID), sent)
 		}

@@ -9,20 +9,26 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 )
 
-// moveOffHeap maps memory for a large batch, until b is unreachable. On the heap, the garbage
-// collector would allow as much garbage again, and the reserve would take twice its size.
-// No slice of b.halves may outlive b, and vole.Half must have no pointers.
-func (b *batch) moveOffHeap() {
-	if len(b.halves) < largeBatchSize {
-		return
+// moveHalves gives b new memory with the b.size halves of parts, and erases those. b may be one of them.
+func (b *batch) moveHalves(parts ...*batch) {
+	moved := b.allocateHalves()[:0]
+	for _, part := range parts {
+		moved = append(moved, part.halves...)
+		clear(part.halves)
 	}
-	memory, err := unix.Mmap(-1, 0, len(b.halves)*int(unsafe.Sizeof(vole.Half{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-	if err != nil {
-		return // The heap serves as well.
-	}
-	moved := unsafe.Slice((*vole.Half)(unsafe.Pointer(&memory[0])), len(b.halves))
-	copy(moved, b.halves)
-	clear(b.halves)
 	b.halves = moved
-	runtime.AddCleanup(b, func(memory []byte) { _ = unix.Munmap(memory) }, memory) // Only an unknown mapping fails.
+}
+
+// allocateHalves maps memory for a large batch, until b is unreachable. On the heap, the garbage
+// collector would allow as much garbage again, and the reserve would take twice its size.
+// No slice of the result may outlive b, and vole.Half must have no pointers.
+func (b *batch) allocateHalves() []vole.Half {
+	if b.size >= largeBatchSize {
+		// After an error, the heap serves as well.
+		if memory, err := unix.Mmap(-1, 0, b.size*int(unsafe.Sizeof(vole.Half{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err == nil {
+			runtime.AddCleanup(b, func(memory []byte) { _ = unix.Munmap(memory) }, memory) // Only an unknown mapping fails.
+			return unsafe.Slice((*vole.Half)(unsafe.Pointer(&memory[0])), b.size)
+		}
+	}
+	return make([]vole.Half, b.size)
 }

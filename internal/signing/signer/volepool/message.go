@@ -58,7 +58,7 @@ type header struct {
 	Kind        assisted.Kind
 	Name        exchangeName
 	Incarnation uint64
-	// ReserveSize is the reserve that the author's own sessions need.
+	// ReserveSize is the reserve that the author's own sessions need, or its minimum.
 	ReserveSize uint16
 }
 
@@ -114,7 +114,9 @@ func (p *Pool) ReceivePairwise(from seat.Index, payload []byte) {
 			p.scheduleSweepLocked(sweepDelay)
 		}
 		p.unreachable, link.peerReserveSize = p.unreachable.Without(from), reserveSize
-		if h.Incarnation != link.peerIncarnation && link.peerIncarnation != 0 {
+		if link.peerIncarnation == 0 {
+			p.adoptMinimumLocked(reserveSize)
+		} else if h.Incarnation != link.peerIncarnation {
 			p.eraseLinkLocked(from)
 		}
 		link.peerIncarnation = h.Incarnation

@@ -1,6 +1,7 @@
 package volepool
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -8,7 +9,7 @@ import (
 )
 
 type metrics struct {
-	voles                       [sourceCount]prometheus.Counter
+	voles, madeVOLEs            [sourceCount]prometheus.Counter
 	setups, waits, helperFaults prometheus.Counter
 }
 
@@ -16,7 +17,7 @@ type metrics struct {
 type Supply struct {
 	// NeedsOT means that the helpers are unavailable for some peer, so the reserve or OT serves.
 	NeedsOT bool
-	// ReserveRatio is the fill of the emptiest reserve, from 0 to 1. It is 1 in a group without ECDSA keys.
+	// ReserveRatio is the fill of the emptiest reserve with a reachable peer, from 0 to 1. It is 1 in a group without ECDSA keys.
 	ReserveRatio float64
 }
 
@@ -28,8 +29,8 @@ func (p *Pool) GetSupply() Supply {
 		return Supply{ReserveRatio: 1}
 	}
 	supply := Supply{NeedsOT: p.getPeers().Filter(p.needsOTLocked) != 0, ReserveRatio: 1}
-	for peer := range p.getPeers().All() {
-		_, targetSize := p.measureReserveLocked(peer)
+	for peer := range cmp.Or(p.getPeers()&^p.unreachable, p.getPeers()).All() {
+		targetSize := p.getReserveTargetLocked(peer)
 		if size := p.links[peer].received.sumSizes(time.Time{}); !p.links[peer].isEstablished {
 			supply.ReserveRatio = 0
 		} else if size < targetSize*7/8 { // Sessions use the reserve a batch at a time.
@@ -47,10 +48,11 @@ func (p *Pool) registerMetrics() {
 	}
 	for source, label := range [sourceCount]string{sourceHelpers: "helpers", sourceOT: "ot"} {
 		p.metrics.voles[source] = addCounter("voles", "VOLEs that this member's sessions have used as the receiver, by source.", prometheus.Labels{"source": label})
+		p.metrics.madeVOLEs[source] = addCounter("voles_made", "VOLEs that this member has stored as the receiver, by source.", prometheus.Labels{"source": label})
 	}
 	p.metrics.setups = addCounter("setups", "OT setups that this member has completed as the receiver.", nil)
 	p.metrics.waits = addCounter("waits", "ECDSA sessions that waited for a VOLE.", nil)
 	p.metrics.helperFaults = addCounter("helper_faults", "Failed checks on VOLEs from helpers. Each makes the group use OT for 10 minutes.", nil)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "reserve_ratio", Help: "Fill of this member's emptiest reserve of VOLEs, from 0 to 1."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "reserve_ratio", Help: "Fill of this member's emptiest reserve of VOLEs with a reachable peer, from 0 to 1."},
 		func() float64 { return p.GetSupply().ReserveRatio })
 }

@@ -1,5 +1,5 @@
 // Package volepool precomputes the VOLEs of ECDSA with each other member, and leases them to sessions.
-// R is the member that is the receiver of a VOLE, and S its sender. R decides what is made (supply.go), an exchange
+// R is the member that is the receiver of a VOLE, and S its sender. R decides what is made (supply.go, reserve.go), an exchange
 // makes it with helpers or by OT (exchange.go), both store it (stock.go), and sessions take it (lease.go).
 package volepool
 
@@ -44,6 +44,9 @@ type pairLink struct {
 	provenBatchSize int
 	demand          decayingCount
 	peerReserveSize int
+	// owedCount is the number of sessions and fill steps for which OT has not yet been asked to add a VOLE to the reserve.
+	owedCount int
+	meter     roundTripMeter
 	// failuresExpireAt is when the failed checks are forgotten, at one per failureInterval.
 	failuresExpireAt time.Time
 	// startLimiters is indexed by the peer's partner in an exchange, because a corrupt partner can make an honest peer send.
@@ -77,8 +80,12 @@ type Pool struct {
 
 	// recentShards holds the shards of the last two sessions.
 	recentShards [2]uint32
-	sessions     decayingCount
-	lastUseTime  time.Time
+	// sessions decays within reserveAge, and dailySessions within minimumPeriod.
+	sessions, dailySessions decayingCount
+	lastUseTime             time.Time
+	// fillPeer is the seat that the last fill step visited.
+	fillPeer        seat.Index
+	isFillScheduled bool
 	// sweepStepCount is 0 unless a sweep is scheduled. Its last step visited the seat at sweepOffset from this one.
 	sweepStepCount int
 	sweepOffset    seat.Index

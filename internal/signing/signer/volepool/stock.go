@@ -16,6 +16,8 @@ type batch struct {
 	halves     []vole.Half
 	size       int
 	storeTime  time.Time
+	// sequence is stock.sequence before the first VOLE of the batch was stored.
+	sequence uint64
 }
 
 func (b *batch) getFirstID() wire.VOLEID {
@@ -45,6 +47,8 @@ type stock struct {
 	singles []*batch
 	// No batch or single was stored before oldestTime.
 	oldestTime time.Time
+	// sequence counts the stored VOLEs, and at least otBatchSize per batch.
+	sequence uint64
 }
 
 // findSingle returns the single of an unused VOLE, or nil. Most tokens are redeemed soon, so it begins with the newest.
@@ -97,7 +101,10 @@ func (s *stock) takeVOLE(b *batch, index uint64) *batch {
 
 // addBatch erases the oldest batches beyond the limits, each after a call of onErase, and the singles that have expired.
 func (s *stock) addBatch(added *batch, maxSize, maxCount int, maxAge time.Duration, onErase func(*batch)) {
-	added.moveOffHeap()
+	if added.size >= largeBatchSize {
+		added.moveHalves(added)
+	}
+	added.sequence, s.sequence = s.sequence, s.sequence+uint64(max(added.size, otBatchSize))
 	s.batches = append(s.batches, added)
 	for size := s.sumSizes(time.Time{}); ; s.batches[0], s.batches = nil, s.batches[1:] {
 		oldest := s.batches[0]
@@ -107,6 +114,7 @@ func (s *stock) addBatch(added *batch, maxSize, maxCount int, maxAge time.Durati
 		onErase(oldest)
 		clear(oldest.halves)
 	}
+	s.mergeSmallBatches()
 	// R keeps a token's VOLE as long as S does. If only S redeemed the token, the attempt would fail.
 	if expiryTime := added.storeTime.Add(-2 * maxBatchAge); s.oldestTime.Before(expiryTime) {
 		s.oldestTime = added.storeTime
@@ -120,6 +128,35 @@ func (s *stock) addBatch(added *batch, maxSize, maxCount int, maxAge time.Durati
 	}
 }
 
+// precedes reports whether next continues b. They then have one setup, and so one generation.
+func (b *batch) precedes(next *batch) bool {
+	return b.origin == next.origin && b.firstIndex+uint64(len(b.halves)) == next.firstIndex
+}
+
+// mergeSmallBatches joins the consecutive messages of an OT setup before the newest batch, once they hold largeBatchSize
+// VOLEs or the newest has another origin. Each search of a full reserve then visits about 100 batches instead of 2,560.
+func (s *stock) mergeSmallBatches() {
+	end := len(s.batches) - 1
+	start, count := end, 0
+	for start > 0 && s.batches[start-1].size <= otBatchSize && (start == end || s.batches[start-1].precedes(s.batches[start])) {
+		start--
+		count += len(s.batches[start].halves)
+	}
+	if end-start < 2 || count < largeBatchSize && s.batches[end-1].origin == s.batches[end].origin {
+		return
+	}
+	first := s.batches[start]
+	// With an earlier storeTime, S could erase a VOLE before R does.
+	merged := &batch{origin: first.origin, firstIndex: first.firstIndex, size: count, storeTime: s.batches[end-1].storeTime, sequence: first.sequence}
+	merged.moveHalves(s.batches[start:end]...)
+	s.batches = slices.Replace(s.batches, start, end, merged)
+}
+
+// eraseLaggingBatches erases the batches from OT after which more than maxOTLag VOLEs were stored.
+func (s *stock) eraseLaggingBatches() {
+	s.batches = eraseSelected(s.batches, func(b *batch) bool { return s.sequence-b.sequence > maxOTLag && b.origin.source == sourceOT })
+}
+
 // addSingle erases the oldest single beyond maxCount.
 func (s *stock) addSingle(single *batch, maxCount int) {
 	if s.singles = append(s.singles, single); len(s.singles) > maxCount {
@@ -129,9 +166,14 @@ func (s *stock) addSingle(single *batch, maxCount int) {
 }
 
 // countVOLEs returns the number of VOLEs in batches that may serve a generation.
-func (s *stock) countVOLEs(minGeneration uint64) (count int) {
+func (s *stock) countVOLEs(minGeneration uint64) int {
+	return s.countNewVOLEs(minGeneration, time.Time{})
+}
+
+// countNewVOLEs is countVOLEs for the batches that were stored since a time.
+func (s *stock) countNewVOLEs(minGeneration uint64, since time.Time) (count int) {
 	for _, b := range s.batches {
-		if b.origin.generation >= minGeneration {
+		if b.origin.generation >= minGeneration && !b.storeTime.Before(since) {
 			count += len(b.halves)
 		}
 	}
@@ -150,15 +192,19 @@ func (s *stock) sumSizes(after time.Time) (size int) {
 
 // eraseBatches calls isSelected for the batches in order of age, and then for the singles.
 func (s *stock) eraseBatches(isSelected func(*batch) bool) {
-	eraseSelected := func(b *batch) bool {
+	s.batches = eraseSelected(s.batches, isSelected)
+	s.singles = eraseSelected(s.singles, isSelected)
+}
+
+// eraseSelected returns the remaining batches.
+func eraseSelected(batches []*batch, isSelected func(*batch) bool) []*batch {
+	return slices.DeleteFunc(batches, func(b *batch) bool {
 		isErased := isSelected(b)
 		if isErased {
 			clear(b.halves)
 		}
 		return isErased
-	}
-	s.batches = slices.DeleteFunc(s.batches, eraseSelected)
-	s.singles = slices.DeleteFunc(s.singles, eraseSelected)
+	})
 }
 
 // truncateExchange erases the VOLEs of an exchange from an index on.

@@ -24,15 +24,12 @@ const (
 	// It needs one of half its size to have taken less than fastBatchTime, so that it is not late on a slow link.
 	largeBatchSize = 512
 	fastBatchTime  = helperDelay / 2
-	// The reserve serves for reservePeriod while a member is away. Refreshes bar it from more and more shards, so it is replaced
-	// after reserveAge. It has reserveWeight VOLEs per peer for each session of that time; more would exceed 25 kB per signature while it grows.
-	reservePeriod  = 5 * time.Minute
-	reserveAge     = 2 * reservePeriod
-	reserveWeight  = 2.0 / 3
-	maxReserveSize = 1 << 15
 	// A new batch makes R erase those beyond maxBatchCount or maxBatchAge.
 	maxBatchCount = maxTokenCount / 2
 	maxBatchAge   = 6 * reservePeriod
+	// S does not report the erasure of a batch from OT, and unredeemed tokens keep later batches in its stock. So R erases
+	// such a batch after maxOTLag further VOLEs, which is before S can reach its limit on their number or on that of batches.
+	maxOTLag = maxReserveSize - 8*largeBatchSize
 	// A batch is late after helperDelay, and the next follows a failed one after exchangeTimeout.
 	helperDelay = 250 * time.Millisecond
 	// A sweep begins after sweepDelay, when the peers have applied the same refresh. It visits one peer
@@ -53,16 +50,6 @@ type decayingCount struct {
 func (c *decayingCount) addEvents(count float64, now time.Time, period time.Duration) int {
 	c.count, c.time = c.count*math.Exp(-now.Sub(c.time).Abs().Seconds()/period.Seconds())+count, now
 	return int(c.count)
-}
-
-func (p *Pool) getOwnReserveSizeLocked() int {
-	return min(p.sessions.addEvents(0, p.getTime(), reserveAge), maxReserveSize)
-}
-
-// measureReserveLocked follows the peer's sessions too, because this member may have just started, or may be idle until another fails.
-func (p *Pool) measureReserveLocked(peer seat.Index) (size, targetSize int) {
-	link := &p.links[peer]
-	return link.received.sumSizes(p.getTime().Add(-reserveAge)), max(p.getOwnReserveSizeLocked(), link.peerReserveSize)
 }
 
 func (p *Pool) areHelpersAvailableLocked() bool {
@@ -98,6 +85,7 @@ func (p *Pool) refillStockLocked(peer seat.Index, minGeneration uint64) {
 	if depth := minDepth + demand; count < depth && p.needsOTLocked(peer) && (link.exchanges[sourceOT] != nil || count <= depth/2) {
 		p.requestOTLocked(peer, minGeneration, depth-count, min(depth/2, otBatchSize))
 	}
+	p.fillReserveLocked(peer)
 }
 
 // requestBatchLocked asks the helpers, unless they are busy with this pair or have just failed. After failures it asks less and less often.
@@ -135,9 +123,8 @@ func (p *Pool) selectBatchSizeLocked(peer seat.Index) int {
 		return minBatchSize
 	}
 	count := max(batchFactor*link.demand.addEvents(0, p.getTime(), demandPeriod), minBatchSize)
-	if size, targetSize := p.measureReserveLocked(peer); size < targetSize {
-		count = max(count, min(batchFactor*targetSize, largeBatchSize), targetSize/2)
-	}
+	targetSize := p.getShortReserveTargetLocked(peer)
+	count = max(count, min(batchFactor*targetSize, largeBatchSize), targetSize/2)
 	return min(count, max(2*link.provenBatchSize, largeBatchSize), assisted.MaxCount)
 }
 
@@ -146,7 +133,8 @@ func computeStartCost(count int) int { return max((count+largeBatchSize-1)/large
 
 // requestOTLocked brings missingCount VOLEs in flight, on a setup that may serve minGeneration.
 func (p *Pool) requestOTLocked(peer seat.Index, minGeneration uint64, missingCount, batchSize int) {
-	e := p.links[peer].exchanges[sourceOT]
+	link := &p.links[peer]
+	e := link.exchanges[sourceOT]
 	if e != nil && (e.isObsolete || e.generation < minGeneration) {
 		// Ending it earlier would let frequent refreshes prevent every VOLE.
 		if e.isObsolete = true; e.storedCount != e.requestedCount {
@@ -162,8 +150,9 @@ func (p *Pool) requestOTLocked(peer seat.Index, minGeneration uint64, missingCou
 		p.revokeWaitingLeasesLocked(peer)
 		return
 	}
-	if count := (min(missingCount, p.getInFlightLimitLocked(peer)) - int(e.requestedCount-e.storedCount)) / batchSize * batchSize; count > 0 {
-		e.requestedCount += uint64(count)
+	if count := (min(missingCount, p.getInFlightLimitLocked(peer)) - e.countInFlight()) / batchSize * batchSize; count > 0 {
+		link.meter.observeRequest(e, p.getTime())
+		e.requestedCount, link.owedCount = e.requestedCount+uint64(count), max(link.owedCount-count, 0)
 		p.submitStepLocked(e, func() ([]assisted.Message, []vole.Half, error) {
 			return e.party.(*otParty).requestVOLEs(count), nil, nil
 		}, false)
@@ -189,8 +178,15 @@ func (p *Pool) storeHalvesLocked(e *exchange, halves []vole.Half) {
 		// The limits of S are wider, so that it has what R names.
 		link.sent.addBatch(stored, maxReserveSize+8*largeBatchSize, 2*maxBatchCount, 2*maxBatchAge, p.reportErasureLocked)
 	} else {
-		_, targetSize := p.measureReserveLocked(peer)
-		link.received.addBatch(stored, targetSize+2*largeBatchSize, maxBatchCount, maxBatchAge, p.reportErasureLocked)
+		// Sessions of refreshed shards leave many batches from OT partly used, so the sum of their sizes would evict the minimum.
+		maxSize := maxReserveSize
+		if e.source == sourceHelpers {
+			maxSize = p.getReserveTargetLocked(peer)
+		}
+		p.metrics.madeVOLEs[e.source].Add(float64(len(halves)))
+		link.received.addBatch(stored, maxSize+2*largeBatchSize, maxBatchCount, maxBatchAge, p.reportErasureLocked)
+		link.received.eraseLaggingBatches()
+		link.meter.observeResponse(e, now)
 		if link.isEstablished = true; e.source == sourceHelpers {
 			link.helperFailureTime, link.provenBatchSize = time.Time{}, max(link.provenBatchSize, len(halves))
 			if e.deadline.Sub(now) < exchangeTimeout-fastBatchTime {
@@ -200,6 +196,7 @@ func (p *Pool) storeHalvesLocked(e *exchange, halves []vole.Half) {
 		} else if stored.firstIndex == 0 {
 			p.metrics.setups.Inc()
 		}
+		p.scheduleFillLocked(peer)
 	}
 	p.supplyLeasesLocked(peer)
 }
@@ -215,7 +212,7 @@ func (p *Pool) discardVOLEsLocked(peer seat.Index, isSelected func(*batch) bool)
 	})
 }
 
-// reportErasureLocked makes the partner erase a batch from helpers too. The others are small.
+// reportErasureLocked makes the partner erase a batch from helpers too. It erases those from OT at its own limits.
 func (p *Pool) reportErasureLocked(b *batch) {
 	if name := b.origin.exchangeName; b.size > 0 && b.origin.source == sourceHelpers {
 		name.Count = 0 // With a count, the end means that the batch has failed.
@@ -310,11 +307,11 @@ func (p *Pool) maintainLinkLocked(peer seat.Index) {
 	}
 	link := &p.links[peer]
 	count := link.received.countVOLEs(p.renewedGeneration)
-	size, targetSize := p.measureReserveLocked(peer)
-	if count < minBatchSize/2 || size < targetSize || !link.helperFailureTime.IsZero() {
+	if count < minBatchSize/2 || p.getShortReserveTargetLocked(peer) > 0 || !link.helperFailureTime.IsZero() {
 		p.requestBatchLocked(peer)
 	}
 	if p.needsOTLocked(peer) && !p.isIdleLocked() {
 		p.requestOTLocked(peer, p.renewedGeneration, minDepth-count, minDepth)
 	}
+	p.scheduleFillLocked(peer)
 }

@@ -36,10 +36,7 @@ func (p *Pool) redeemTokenLocked(lease *Lease, b *batch, token *wire.VOLEToken) 
 
 // IssueTokens sets the tokens of offer to one unused VOLE for each peer of an open lease, where there is one.
 func (p *Pool) IssueTokens(lease *Lease, offer *wire.ECDSAOffer) {
-	p.updateState(func() {
-		// The next request may be for any shard, so a single one that the reserve cannot serve must not select OT for it.
-		p.issueTokensLocked(lease.Peers, min(p.shardGenerations[p.recentShards[0]], p.shardGenerations[p.recentShards[1]]), offer)
-	})
+	p.updateState(func() { p.issueTokensLocked(lease.Peers, p.getTokenGenerationLocked(), offer) })
 }
 
 // IssueSpareTokens is IssueTokens outside a session. It issues all tokens or none, and only from
