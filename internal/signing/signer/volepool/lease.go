@@ -103,7 +103,7 @@ func (p *Pool) openLeaseLocked(lease *Lease, receivedTokens, sentTokens *[seat.C
 		if *sent != (wire.VOLEToken{}) {
 			p.redeemTokenLocked(lease, link.sent.findVOLE(sent.ID), sent)
 		}
-		if *received == (wire.VOLEToken{}) || !p.redeemTokenLocked(lease, link.received.findSingle(received.ID), received) {
+		if *received == (wire.VOLEToken{}) || !p.redeemTokenLocked(lease, link.received.singles.findSingle(received.ID), received) {
 			p.supplyLeaseLocked(lease, peer)
 		}
 	}

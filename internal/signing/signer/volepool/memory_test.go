@@ -23,5 +23,5 @@ func TestFullBatchLeavesNoCopyOnTheHeap(t *testing.T) {
 	require.Empty(t, s.batches)
 	runtime.GC()
 	require.EqualValues(t, 255, last.halves[0].Key[0])
-	require.EqualValues(t, 7, s.singles[7].halves[0].Key[0])
+	require.EqualValues(t, 7, s.listBatches()[7].halves[0].Key[0])
 }

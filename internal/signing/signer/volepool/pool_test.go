@@ -95,7 +95,7 @@ func listBatches(g *signingtest.Group, members, peers seat.Set) (batches []*batc
 	for member := range members.All() {
 		for peer := range peers.All() {
 			link := &getPool(g, member).links[peer]
-			batches = slices.Concat(batches, link.received.batches, link.received.singles, link.sent.batches, link.sent.singles)
+			batches = slices.Concat(batches, link.received.listBatches(), link.sent.listBatches())
 		}
 	}
 	return batches

@@ -44,34 +44,27 @@ func (b *batch) hasVOLE(id wire.VOLEID) bool {
 type stock struct {
 	batches []*batch
 	// singles holds R's VOLEs that only a token can claim, or those of S that a later one has overtaken.
-	singles []*batch
+	singles singleList
 	// No batch or single was stored before oldestTime.
 	oldestTime time.Time
 	// sequence counts the stored VOLEs, and at least otBatchSize per batch.
 	sequence uint64
 }
 
-// findSingle returns the single of an unused VOLE, or nil. Most tokens are redeemed soon, so it begins with the newest.
-func (s *stock) findSingle(id wire.VOLEID) *batch {
-	for _, single := range slices.Backward(s.singles) {
-		if single.hasVOLE(id) {
-			return single
-		}
-	}
-	return nil
-}
+// listBatches returns the batches and the singles.
+func (s *stock) listBatches() []*batch { return s.singles.appendSingles(slices.Clone(s.batches)) }
 
 // findVOLE returns the batch or single that contains an unused VOLE, or nil. R uses its oldest batch first.
 func (s *stock) findVOLE(id wire.VOLEID) *batch {
 	if index := slices.IndexFunc(s.batches, func(b *batch) bool { return b.hasVOLE(id) }); index >= 0 {
 		return s.batches[index]
 	}
-	return s.findSingle(id)
+	return s.singles.findSingle(id)
 }
 
 // findExchange returns an exchange from which an unused VOLE remains, or nil.
 func (s *stock) findExchange(id uint64) *exchange {
-	for _, b := range slices.Concat(s.batches, s.singles) {
+	for _, b := range s.listBatches() {
 		if b.origin.ID == id {
 			return b.origin
 		}
@@ -82,15 +75,11 @@ func (s *stock) findExchange(id uint64) *exchange {
 // takeVOLE removes the VOLE at an index of b, and returns it in a batch of its own.
 func (s *stock) takeVOLE(b *batch, index uint64) *batch {
 	if b.size == 0 {
-		position := len(s.singles) - 1
-		for s.singles[position] != b {
-			position--
-		}
-		s.singles = slices.Delete(s.singles, position, position+1)
+		s.singles.removeSingle(b)
 		return b
 	}
 	for b.firstIndex < index {
-		s.addSingle(b.splitFirst(), 2*maxTokenCount)
+		s.singles.addSingle(b.splitFirst(), 2*maxTokenCount)
 	}
 	taken := b.splitFirst()
 	if len(b.halves) == 0 {
@@ -157,14 +146,6 @@ func (s *stock) eraseLaggingBatches() {
 	s.batches = eraseSelected(s.batches, func(b *batch) bool { return s.sequence-b.sequence > maxOTLag && b.origin.source == sourceOT })
 }
 
-// addSingle erases the oldest single beyond maxCount.
-func (s *stock) addSingle(single *batch, maxCount int) {
-	if s.singles = append(s.singles, single); len(s.singles) > maxCount {
-		clear(s.singles[0].halves)
-		s.singles = s.singles[1:]
-	}
-}
-
 // countVOLEs returns the number of VOLEs in batches that may serve a generation.
 func (s *stock) countVOLEs(minGeneration uint64) int {
 	return s.countNewVOLEs(minGeneration, time.Time{})
@@ -193,7 +174,7 @@ func (s *stock) sumSizes(after time.Time) (size int) {
 // eraseBatches calls isSelected for the batches in order of age, and then for the singles.
 func (s *stock) eraseBatches(isSelected func(*batch) bool) {
 	s.batches = eraseSelected(s.batches, isSelected)
-	s.singles = eraseSelected(s.singles, isSelected)
+	s.singles.eraseSingles(isSelected)
 }
 
 // eraseSelected returns the remaining batches.

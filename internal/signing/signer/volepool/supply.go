@@ -246,7 +246,7 @@ func (p *Pool) handleStaleLocked(peer seat.Index, fields *wire.Reader) {
 		}
 	}
 	demoteExchange(link.exchanges[sourceOT])
-	for _, b := range slices.Concat(link.received.batches, link.received.singles) {
+	for _, b := range link.received.listBatches() {
 		demoteExchange(b.origin)
 	}
 	p.refillStockLocked(peer, share.MinGeneration)

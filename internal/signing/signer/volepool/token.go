@@ -69,7 +69,7 @@ func (p *Pool) issueTokensLocked(peers seat.Set, minGeneration uint64, offer *wi
 	for peer := range peers.All() {
 		if b, halves := p.selectBatchLocked(peer, minGeneration), &p.links[peer].received; b != nil {
 			single := halves.takeVOLE(b, b.firstIndex)
-			halves.addSingle(single, maxTokenCount)
+			halves.singles.addSingle(single, maxTokenCount)
 			tokens[0].Sender, tokens[0].Token = peer, wire.VOLEToken{ID: single.getFirstID(), Tag: computeTag(&single.halves[0])}
 			tokens = tokens[1:]
 		}

@@ -77,7 +77,7 @@ func connectClient(g *signingtest.Group) *signingtest.Client {
 func countTokens(g *signingtest.Group) (count int) {
 	for member := range seat.Full.All() {
 		for _, link := range getPool(g, member).links {
-			count += len(link.received.singles)
+			count += link.received.singles.order.Len()
 		}
 	}
 	return count
