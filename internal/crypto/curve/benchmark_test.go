@@ -25,6 +25,7 @@ func BenchmarkPoint(b *testing.B) {
 			scalars := slices.Repeat([]curve.Scalar{*factor}, len(results))
 			operations := listLibraryOperations(scalar)
 			operations["MultiplyBase"] = func() { results[0].MultiplyBase(scalar) }
+			operations["MultiplyBases3"] = func() { curve.MultiplyBases(results[:], scalars[:3]) }
 			operations["MultiplyBases16"] = func() { curve.MultiplyBases(results[:], scalars) }
 			operations["Multiply"] = func() { results[0].Multiply(scalar, point) }
 			operations["MultiplyVarTime"] = func() { results[0].MultiplyVarTime(scalar, point) }

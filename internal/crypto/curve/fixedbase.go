@@ -183,8 +183,14 @@ func MultiplyBases(points []Point, scalars []Scalar) {
 		return
 	}
 	erase.CallFrequent(func() {
-		for first := 0; first < len(scalars); first += BatchSize {
-			multiplyBasesInLanes(points[first:], scalars[first:min(first+BatchSize, len(scalars))])
+		for len(scalars) > 0 {
+			// A power of 2 leaves no lane idle. That pays for a second call only on secp256k1, whose additions cost more.
+			count := min(len(scalars), BatchSize)
+			if bits.OnesCount(uint(count)) == 2 && scalars[0].id == Secp256k1 {
+				count &= count - 1
+			}
+			multiplyBasesInLanes(points, scalars[:count])
+			points, scalars = points[count:], scalars[count:]
 		}
 	})
 }

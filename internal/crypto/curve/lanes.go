@@ -107,11 +107,11 @@ func setIdentities(c ID, p *lanes.Point) {
 	}
 }
 
-// addLanes adds up the lanes of sum that are equal modulo resultCount, which divides lanes.Count.
+// addLanes adds up the lanes of sum that are equal modulo resultCount, which divides lanes.Count. The first lanes get the results.
 func addLanes(formulas *lanes.Curve, sum, rotated *lanes.Point, resultCount int, scratch *lanes.Scratch) {
 	for distance := lanes.Count / 2; distance >= resultCount; distance /= 2 {
 		formulas.RotateLanes(rotated, sum, distance)
-		formulas.Add(sum, sum, rotated, scratch)
+		formulas.AddHalf(sum, sum, rotated, scratch)
 	}
 }
 
@@ -160,8 +160,18 @@ func multiplyBasesInLanes(points []Point, scalars []Scalar) {
 		eraseValue(&digits)
 	}
 	formulas, comb, sum, entry, scratch := laneCurves[c], laneCombs[c](), &w.secrets.sum, &w.secrets.entry, &w.scratch
-	setIdentities(c, sum)
-	for step := range stepCount {
+	firstStep := 0
+	if c == Ed25519 {
+		setIdentities(c, sum)
+	} else {
+		// An affine addend of secp256k1 is a point with z = 1.
+		formulas.Lookup(sum[:2], comb[:blocksPerStep], &w.secrets.digits[0])
+		for lane := range lanes.Count {
+			formulas.SetOne(&sum[2], lane)
+		}
+		firstStep = 1
+	}
+	for step := firstStep; step < stepCount; step++ {
 		formulas.Lookup(entry[:formulas.CoordinateCount-1], comb[step*blocksPerStep:][:blocksPerStep], &w.secrets.digits[step])
 		formulas.AddAffine(sum, sum, entry, scratch)
 	}

@@ -3,6 +3,7 @@ package dkls
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // BenchmarkSignature runs all four signers on one core, without a network. It
@@ -44,4 +46,30 @@ func BenchmarkSignature(b *testing.B) {
 	b.ReportMetric(float64(verifyTime)/float64(b.N*verifyCount), "ns/verify")
 	b.ReportMetric(signingTime/float64(verifyTime)*verifyCount, "verifies/op")
 	b.ReportMetric(float64(12*pairSize+3*binary.Size(transcript.Partial{})), "wire-B/op")
+}
+
+// BenchmarkRounds times what the four signers compute after their VOLEs and nonces exist. It repeats one session.
+func BenchmarkRounds(b *testing.B) {
+	g := newTestGroup(b)
+	prepared := g.newSession(g.newStatement(firstSigners))
+	prepared.precomputeSecrets()
+	var halves [seat.Count][seat.Count][2]vole.Half
+	var durations []time.Duration
+	for b.Loop() {
+		s := *prepared
+		visitPairs(firstSigners, func(from, to seat.Index) {
+			pair, copies := &s.pairs[from][to], &halves[from][to]
+			copies[0], copies[1], pair.Sent, pair.Received = *pair.Sent, *pair.Received, &copies[0], &copies[1]
+		})
+		start := time.Now()
+		for signer := range firstSigners.All() {
+			s.nonces[signer] = new(*prepared.nonces[signer])
+		}
+		s.runCommitRound()
+		require.NoError(b, s.runOpenRound())
+		require.NoError(b, s.runFinishRound())
+		durations = append(durations, time.Since(start))
+	}
+	slices.Sort(durations)
+	b.ReportMetric(float64(durations[len(durations)/100]), "first-percentile-ns/op")
 }

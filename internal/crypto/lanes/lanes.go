@@ -34,6 +34,8 @@ type Curve struct {
 	DoublePacked         func(r, p *Element, scratch *Scratch)
 	PrepareAddends       func(r *Addends, p *Element, scratch *Scratch)
 	AddPacked            func(r, p, q *Element, scratch *Scratch)
+	// AddHalf is Add for the first half of the lanes. The other lanes of r get no meaning.
+	AddHalf func(r, p, q *Point, scratch *Scratch)
 	// MultiplyByLambda applies the endomorphism of secp256k1 to p.
 	MultiplyByLambda func(p *Point, scratch *Scratch)
 	// PrepareLambdaAddends is PrepareAddends for the image of p under the endomorphism of secp256k1.
@@ -63,19 +65,19 @@ var (
 
 	avx512 = InstructionSet{"AVX-512", &Curve{
 		properties: ed25519, limbCount: limbCount, limbWidth: 51, fold: 19,
-		Double: doubleEd25519, Add: addEd25519, AddAffine: addAffineEd25519, DoublePacked: doublePackedEd25519, PrepareAddends: prepareAddendsEd25519, AddPacked: addPackedEd25519,
+		Double: doubleEd25519, Add: addEd25519, AddHalf: addEd25519, AddAffine: addAffineEd25519, DoublePacked: doublePackedEd25519, PrepareAddends: prepareAddendsEd25519, AddPacked: addPackedEd25519,
 	}, &Curve{
 		properties: secp256k1, limbCount: limbCount, limbWidth: 52, fold: int64(field.Secp256k1) << 4,
-		Double: doubleSecp256k1, Add: addSecp256k1, AddAffine: addAffineSecp256k1, DoublePacked: doublePackedSecp256k1, PrepareAddends: prepareAddendsSecp256k1, AddPacked: addPackedSecp256k1,
+		Double: doubleSecp256k1, Add: addSecp256k1, AddHalf: addSecp256k1, AddAffine: addAffineSecp256k1, DoublePacked: doublePackedSecp256k1, PrepareAddends: prepareAddendsSecp256k1, AddPacked: addPackedSecp256k1,
 		MultiplyByLambda: multiplyByLambdaSecp256k1, PrepareLambdaAddends: prepareLambdaAddendsSecp256k1,
 	}, 4}
 	avx2 = InstructionSet{"AVX2", &Curve{
 		properties: ed25519, isNarrow: true, limbCount: narrowLimbCount, limbWidth: narrowLimbWidth, fold: 19 << 6,
-		Double: doubleNarrowEd25519, Add: addNarrowEd25519, AddAffine: addAffineNarrowEd25519,
+		Double: doubleNarrowEd25519, Add: addNarrowEd25519, AddHalf: addHalfNarrowEd25519, AddAffine: addAffineNarrowEd25519,
 		DoublePacked: doublePackedNarrowEd25519, PrepareAddends: prepareAddendsNarrowEd25519, AddPacked: addPackedNarrowEd25519,
 	}, &Curve{
 		properties: secp256k1, isNarrow: true, limbCount: narrowLimbCount, limbWidth: narrowLimbWidth, fold: int64(field.Secp256k1) << 5,
-		Double: doubleNarrowSecp256k1, Add: addNarrowSecp256k1, AddAffine: addAffineNarrowSecp256k1,
+		Double: doubleNarrowSecp256k1, Add: addNarrowSecp256k1, AddHalf: addHalfNarrowSecp256k1, AddAffine: addAffineNarrowSecp256k1,
 		DoublePacked: doublePackedNarrowSecp256k1, PrepareAddends: prepareAddendsNarrowSecp256k1, AddPacked: addPackedNarrowSecp256k1,
 		MultiplyByLambda: multiplyByLambdaNarrowSecp256k1, PrepareLambdaAddends: prepareLambdaAddendsNarrowSecp256k1,
 	}, 6}

@@ -46,11 +46,12 @@ func (f reference) drawPoint(random *rand.Rand) *Point {
 type reference struct {
 	t *testing.T
 	field.Field
-	curve *Curve
+	curve    *Curve
+	isPacked bool
 }
 
 func (f reference) getMaxLimb() int64 {
-	if f.curve.isNarrow {
+	if f.curve.isNarrow && !f.isPacked {
 		return 33 << f.curve.limbWidth / 64
 	}
 	return 33 << f.curve.limbWidth / 32
@@ -153,22 +154,27 @@ func TestSecp256k1FormulasHoldAtTheLimbBounds(t *testing.T) {
 
 func checkSecp256k1Formulas(t *testing.T, set InstructionSet) {
 	scratch := new(Scratch)
-	random, f, c := rand.New(rand.NewPCG(1, 1)), reference{t, field.Secp256k1, set.Secp256k1}, set.Secp256k1
+	random, f, c := rand.New(rand.NewPCG(1, 1)), reference{t, field.Secp256k1, set.Secp256k1, false}, set.Secp256k1
 	for range 1000 {
 		p, q := f.drawPoint(random), f.drawPoint(random)
 		sum, affineSum, double, image := *p, *p, *p, *p
 		c.Add(&sum, &sum, q, scratch)
+		halfSum := *p
+		c.AddHalf(&halfSum, &halfSum, q, scratch)
 		c.AddAffine(&affineSum, &affineSum, q, scratch)
 		c.Double(&double, &double, scratch)
 		c.MultiplyByLambda(&image, scratch)
 		for lane := range Count {
 			a, b := f.readLane(p, lane, 3), f.readLane(q, lane, 3)
 			require.Equal(t, f.addWeierstrass(a, b), f.readLane(&sum, lane, 3))
+			require.True(t, f.readLane(&halfSum, lane, 3) == f.readLane(&sum, lane, 3) || lane >= Count/2)
 			require.Equal(t, f.addWeierstrass(a, coordinates{b[0], b[1], one}), f.readLane(&affineSum, lane, 3))
 			require.Equal(t, f.doubleWeierstrass(a), f.readLane(&double, lane, 3))
 			require.Equal(t, coordinates{f.multiply(a[0], beta), a[1], a[2]}, f.readLane(&image, lane, 3))
 		}
 
+		f := reference{t, f.Field, c, true}
+		p, q = f.drawPoint(random), f.drawPoint(random)
 		a, b := f.readPacked(&p[0], 3), f.readPacked(&q[0], 3)
 		var result Element
 		var addends Addends
@@ -190,20 +196,25 @@ func TestEd25519FormulasHoldAtTheLimbBounds(t *testing.T) { runWithEachSet(t, ch
 
 func checkEd25519Formulas(t *testing.T, set InstructionSet) {
 	scratch := new(Scratch)
-	random, f, c := rand.New(rand.NewPCG(2, 2)), reference{t, field.Ed25519, set.Ed25519}, set.Ed25519
+	random, f, c := rand.New(rand.NewPCG(2, 2)), reference{t, field.Ed25519, set.Ed25519, false}, set.Ed25519
 	for range 1000 {
 		p, q := f.drawPoint(random), f.drawPoint(random)
 		sum, affineSum, double := *p, *p, *p
 		c.Double(&double, &double, scratch)
 		c.Add(&sum, &sum, q, scratch)
+		halfSum := *p
+		c.AddHalf(&halfSum, &halfSum, q, scratch)
 		c.AddAffine(&affineSum, &affineSum, q, scratch)
 		for lane := range Count {
 			a, b := f.readLane(p, lane, 4), f.readLane(q, lane, 4)
 			require.Equal(t, f.addEdwards(a, coordinates{b[0], b[1], b[2], f.multiply(b[3], twiceD)}), f.readLane(&sum, lane, 4))
+			require.True(t, f.readLane(&halfSum, lane, 4) == f.readLane(&sum, lane, 4) || lane >= Count/2)
 			require.Equal(t, f.addEdwards(a, coordinates{b[0], b[1], one, b[2]}), f.readLane(&affineSum, lane, 4))
 			require.Equal(t, f.doubleEdwards(a), f.readLane(&double, lane, 4))
 		}
 
+		f := reference{t, f.Field, c, true}
+		p, q = f.drawPoint(random), f.drawPoint(random)
 		a, b := f.readPacked(&p[0], 4), f.readPacked(&q[0], 4)
 		var result Element
 		var addends Addends

@@ -15,7 +15,7 @@ import (
 const narrowLimbCount, narrowLimbWidth = 9, 29
 
 type (
-	// narrowElement has signed limbs whose magnitude is at most 33/64 of the radix, and one vector of padding.
+	// narrowElement has signed limbs whose magnitude is at most 33/64 of the radix, or twice that in a packed point, and one vector of padding.
 	narrowElement [narrowLimbCount + 1][Count]int32
 	narrowPoint   [len(Point{})]narrowElement
 	narrowAddends [len(Addends{})]narrowElement
@@ -55,44 +55,17 @@ func getPosition(lane int) int { return lane&3<<1 | lane>>2&1 }
 
 var lanesByPosition = [Count]int32{0, 4, 1, 5, 2, 6, 3, 7}
 
-// narrowField has the generated products of 4 lanes. Each adds its addends to the columns, and its result must not alias an operand.
-// With the biases, each limb of a reduced result is too large by half of the radix.
-type narrowField struct {
-	multiplyHalf func(r *narrowElement, a, b *halfElement, addends *columns)
-	squareHalf   func(r *narrowElement, a *halfElement, addends *columns)
-	addColumns   func(r *columns, a, b *halfElement, addends *columns)
-	biases       *columns
-}
-
-func (f *narrowField) multiply(r, a, b *narrowElement, scratch *Scratch) {
-	f.multiplyHalf(r, getHalf(a, 0), getHalf(b, 0), f.biases)
-	f.multiplyHalf(&scratch.oddHalf, getHalf(a, 1), getHalf(b, 1), f.biases)
-	mergeHalves(r, &scratch.oddHalf)
-}
-
-func (f *narrowField) square(r, a *narrowElement, scratch *Scratch) {
-	f.squareHalf(r, getHalf(a, 0), f.biases)
-	f.squareHalf(&scratch.oddHalf, getHalf(a, 1), f.biases)
-	mergeHalves(r, &scratch.oddHalf)
-}
-
-// sumProducts sets r = a*b + c*d.
-func (f *narrowField) sumProducts(r, a, b, c, d *narrowElement, scratch *Scratch) {
-	f.addColumns(&scratch.columns, getHalf(a, 0), getHalf(b, 0), f.biases)
-	f.multiplyHalf(r, getHalf(c, 0), getHalf(d, 0), &scratch.columns)
-	f.addColumns(&scratch.columns, getHalf(a, 1), getHalf(b, 1), f.biases)
-	f.multiplyHalf(&scratch.oddHalf, getHalf(c, 1), getHalf(d, 1), &scratch.columns)
-	mergeHalves(r, &scratch.oddHalf)
-}
-
-// mergeHalves moves oddHalf to the odd positions of r, which are zero, and removes the bias.
-func mergeHalves(r, oddHalf *narrowElement) {
-	bias := archsimd.BroadcastInt32x8(1 << (narrowLimbWidth - 1))
-	for i := range narrowLimbCount {
-		odd := archsimd.LoadInt32x8Array(&oddHalf[i]).ToBits().ReshapeToUint64s().ShiftAllLeft(32).ReshapeToUint32s().BitsToInt32()
-		archsimd.LoadInt32x8Array(&r[i]).Sub(bias).Add(odd).StoreArray(&r[i])
+// halfOffsets removes the bias of a product of 4 lanes, whose limbs are too large by half of the radix, from all positions.
+// A product of 8 lanes first writes its odd half one position further, and the even half then takes that as its offsets.
+var halfOffsets = func() *halfElement {
+	offsets := &copyToHeap([2]halfElement{})[0] // The heap aligns an object of this size.
+	for i := range offsets {
+		for j := range Count {
+			offsets[i][j] = -1 << (narrowLimbWidth - 1)
+		}
 	}
-}
+	return offsets
+}()
 
 // loadNarrowLanes returns the lower 32 bits of each lane.
 func loadNarrowLanes(lanes *[Count]int64) archsimd.Int32x8 {

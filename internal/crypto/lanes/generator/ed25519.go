@@ -17,6 +17,8 @@ var ed25519 = curve{name: "Ed25519", layouts: []layout{
 	{"doublePacked", "r, p *Element", (*program).doublePackedEdwards},
 	{"prepareAddends", "r *Addends, p *Element", (*program).prepareEdwardsAddends},
 	{"addPacked", "r, p, q *Element", (*program).addPackedEdwards},
+}, narrowKernels: []kernel{
+	{"addHalf", "r, p, q *Point", limitLanes(func(p *program) { p.addEdwards(false) })},
 }}
 
 // addEdwards takes q as x, y and 2dxy if isAffine is set.

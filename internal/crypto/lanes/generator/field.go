@@ -29,7 +29,7 @@ type representation interface {
 	// getPosition returns the index of a lane in a vector.
 	getPosition(lane int64) int64
 	carry(a element) element
-	scaleLimbs(a element, factor *value) element
+	sumMultiples(multiples []multiple) element
 	fitsColumns(products ...product) bool
 	// reduceProducts returns the sum of products that fit the columns. Only the first usedLaneCount lanes have a meaning.
 	reduceProducts(usedLaneCount int, products []product) element
@@ -43,6 +43,12 @@ func (l layout) getMaxSummand() float64 { return 0.49 * l.laneLimit }
 
 // element is the sum of limb i times p.getRadix()^i in each lane, modulo the prime. Limbs are signed.
 type element []*value
+
+// multiple is a times factor in each lane, or a itself if factor is nil.
+type multiple struct {
+	a      element
+	factor *value
+}
 
 // product is one term of a sum that is reduced once.
 type product [2]element
@@ -60,6 +66,14 @@ func (a element) getBound() (bound float64) {
 		bound = max(bound, limb.bound)
 	}
 	return bound
+}
+
+// limitLanes returns record for the first half of the lanes.
+func limitLanes(record func(*program)) func(*program) {
+	return func(p *program) {
+		p.usedLaneCount = laneCount / 2
+		record(p)
+	}
 }
 
 // load must precede every store, so that a kernel's result may alias its operands.
@@ -129,13 +143,29 @@ func (p *program) subtract(a, b element) element {
 
 // scale multiplies each lane by a small integer. The last of factors serves the remaining lanes.
 func (p *program) scale(a element, factors ...int64) element {
-	return p.scaleLimbs(a, p.loadIntegers(factors...))
+	return p.sumMultiples([]multiple{{a, p.loadIntegers(factors...)}})
+}
+
+// addMultiples is sumMultiples with a carry before each step that needs one.
+func (p *program) addMultiples(multiples []multiple) (sum element) {
+	for index, m := range multiples {
+		summand := m.a
+		if m.factor != nil {
+			carried := p.carryIfLarge(m.a, m.factor.bound)
+			summand = p.mapLimbs(func(i int) *value { return p.multiplyLimbs(carried[i], m.factor) })
+		}
+		if index > 0 {
+			summand = p.add(sum, summand)
+		}
+		sum = summand
+	}
+	return sum
 }
 
 func (p *program) multiply(a, b element) element { return p.sumProducts(product{a, b}) }
 
 func (p *program) sumProducts(products ...product) element {
-	return p.sumFirstLanes(laneCount, products...)
+	return p.sumFirstLanes(p.usedLaneCount, products...)
 }
 
 // sumFirstLanes is sumProducts for the first usedLaneCount lanes. It carries the largest factors until the columns fit.

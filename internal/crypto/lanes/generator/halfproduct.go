@@ -9,13 +9,13 @@ import (
 
 // This file emits the field products for AVX2, which multiplies the 4 even lanes of a vector into 64 bits each.
 // It has no arithmetic shift of that width, so each column starts from a bias that makes it positive.
-// The biases add up to halfRadix in each limb of the result, modulo the prime, and the caller subtracts that.
+// The biases add up to halfRadix in each limb of the result, modulo the prime. The parameter offsets subtracts that, and brings the odd lanes.
 
 const (
 	columnCount = 2*narrowLimbCount - 1
 	// maxTerm bounds the magnitude of a product of two limbs, or of the sum of two such products.
 	maxTerm = 14 * halfRadix * halfRadix
-	// maxProductLimb bounds the magnitude of a result's limbs, after the caller's subtraction.
+	// maxProductLimb bounds the magnitude of a result's limbs.
 	maxProductLimb = halfRadix + 1<<21
 )
 
@@ -66,25 +66,18 @@ func (p *halfProduct) loadFactor(name string, isKept bool) element {
 func (p *halfProduct) computeColumn(column int, a, b element) *value {
 	// A sum of the terms that are doubled in a square comes first.
 	var sum *value
-	addTerm := func(term *value) {
-		if sum == nil {
-			sum = term
-		} else {
-			sum = p.emit(unbounded, "%s.Add(%s)", sum, term)
-		}
-	}
 	multiply := func(i, j int) *value { return p.emit(unbounded, "%s.MulWidenEven(%s).ToBits()", b[j], a[i]) }
 	isSquare := slices.Equal(a, b)
 	for i := range a {
 		if j := column - i; j >= 0 && j < len(b) && (!isSquare || i < j) {
-			addTerm(multiply(i, j))
+			sum = p.addModulo(sum, multiply(i, j))
 		}
 	}
 	if isSquare && sum != nil {
-		addTerm(sum)
+		sum = p.addModulo(sum, sum)
 	}
 	if isSquare && column%2 == 0 {
-		addTerm(multiply(column/2, column/2))
+		sum = p.addModulo(sum, multiply(column/2, column/2))
 	}
 	addend := p.emitLoad(unbounded, fmt.Sprintf("archsimd.LoadUint64x4Array(&addends[%d])", column))
 	return p.emitExact(float64(p.biases[column])+float64(getMaxColumn(column)), "%s.Add(%s)", sum, addend)
@@ -108,11 +101,17 @@ func (p *halfProduct) addMultiple(sum, x *value, factor int64) *value {
 	return p.addLimbs(sum, p.emitExact(bound, "%s.ReshapeToUint32s().MulWidenEven(%s.ReshapeToUint32s())", x, p.loadWord(uint64(factor))))
 }
 
+// saveLimb keeps an unfinished limb in r, and returns the load of it.
+func (p *halfProduct) saveLimb(index int, limb *value) *value {
+	p.emitStatement(fmt.Sprintf("%%s.ReshapeToUint32s().BitsToInt32().StoreArray(&r[%d])", index), limb)
+	return p.emitLoad(limb.bound, fmt.Sprintf("archsimd.LoadInt32x8Array(&r[%d]).ToBits().ReshapeToUint64s()", index))
+}
+
 func (p *halfProduct) storeLimb(index int, limb *value) {
 	if limb.bound > halfRadix+maxProductLimb {
 		panic(fmt.Sprintf("limb %d of a product can reach %g, expected at most %d", index, limb.bound, halfRadix+maxProductLimb))
 	}
-	p.emitStatement(fmt.Sprintf("%%s.ReshapeToUint32s().BitsToInt32().StoreArray(&r[%d])", index), limb)
+	p.emitStatement(fmt.Sprintf("%%s.ReshapeToUint32s().BitsToInt32().Add(archsimd.LoadInt32x8Array(&offsets[%d])).StoreArray(&r[%[1]d])", index), limb)
 }
 
 // reduceProduct carries the upper and the lower columns in two chains, and folds each upper limb into the lower columns.
@@ -120,13 +119,11 @@ func (p *halfProduct) reduceProduct(a, b element) {
 	const last = narrowLimbCount - 1
 	foldLow, foldHigh := p.splitFold()
 	upperCarry, lastColumn := p.splitWord(p.computeColumn(last, a, b))
-	p.emitStatement("%s.ReshapeToUint32s().BitsToInt32().StoreArray(&r[8])", lastColumn)
-	reloadLimb := func(index int) *value {
-		return p.emitLoad(p.getRadix(), fmt.Sprintf("archsimd.LoadInt32x8Array(&r[%d]).ToBits().ReshapeToUint64s()", index))
-	}
+	lastColumn = p.saveLimb(last, lastColumn)
 	var carry *value
+	var firstLimbs [3]*value
 	for k := range narrowLimbCount {
-		upperLimb, sum := upperCarry, reloadLimb(last)
+		upperLimb, sum := upperCarry, lastColumn
 		if k < last {
 			upperCarry, upperLimb = p.splitWord(p.addLimbs(p.computeColumn(k+narrowLimbCount, a, b), upperCarry))
 			sum = p.computeColumn(k, a, b)
@@ -138,29 +135,31 @@ func (p *halfProduct) reduceProduct(a, b element) {
 		carry = p.addMultiple(high, upperLimb, foldHigh)
 		// The empty statement ends the use of this step's values.
 		p.values = append(p.values, &value{operands: []*value{upperCarry, carry}, isStatement: true})
-		p.storeLimb(k, limb)
+		if k < len(firstLimbs) {
+			firstLimbs[k] = p.saveLimb(k, limb)
+		} else {
+			p.storeLimb(k, limb)
+		}
 	}
 	// The last carry is folded into the first limbs. A factor has at most 32 bits.
 	high, low := carry, carry
-	second := p.addMultiple(reloadLimb(1), carry, foldHigh)
+	second := p.addMultiple(firstLimbs[1], carry, foldHigh)
 	if carry.bound >= 0x1p32 {
 		high, low = p.splitWord(carry)
 		second = p.addMultiple(second, high, foldLow)
 	}
-	high, low = p.splitWord(p.addMultiple(reloadLimb(0), low, foldLow))
+	high, low = p.splitWord(p.addMultiple(firstLimbs[0], low, foldLow))
 	p.storeLimb(0, low)
-	if second = p.addLimbs(second, high); second.bound > halfRadix+maxProductLimb {
-		high, second = p.splitWord(second)
-		p.storeLimb(2, p.addLimbs(reloadLimb(2), high))
-	}
-	p.storeLimb(1, second)
+	high, low = p.splitWord(p.addLimbs(second, high))
+	p.storeLimb(1, low)
+	p.storeLimb(2, p.addLimbs(firstLimbs[2], high))
 }
 
-// formatHalfProducts returns the declaration of a curve's narrowField, and its functions.
+// formatHalfProducts returns the declarations of a curve's biases and products.
 func formatHalfProducts(l layout, tables *constantTables, curveName string) string {
 	l.laneLimit = 0x1p64
 	biases := computeBiases(l)
-	source := fmt.Sprintf("\nvar narrowField%s = &narrowField{multiplyHalf%[1]s, squareHalf%[1]s, addColumns%[1]s, biases%[1]s}\n\nvar biases%[1]s = copyToHeap(columns{\n", curveName)
+	source := fmt.Sprintf("\nvar biases%s = copyToHeap(columns{\n", curveName)
 	for _, bias := range biases {
 		source += fmt.Sprintf("{%s},\n", formatLanes(slices.Repeat([]uint64{bias}, laneCount/2)))
 	}
@@ -170,8 +169,8 @@ func formatHalfProducts(l layout, tables *constantTables, curveName string) stri
 		record(p, p.loadFactor("b", true))
 		source += fmt.Sprintf("\nfunc %s%s(%s *halfElement, addends *columns) {\n%s}\n", name, curveName, parameters, declareTables(p.formatStatements(), curveName))
 	}
-	addFunction("multiplyHalf", "r *narrowElement, a, b", func(p *halfProduct, b element) { p.reduceProduct(p.loadFactor("a", false), b) })
-	addFunction("squareHalf", "r *narrowElement, b", func(p *halfProduct, b element) { p.reduceProduct(b, b) })
+	addFunction("multiplyHalf", "r, offsets, a, b", func(p *halfProduct, b element) { p.reduceProduct(p.loadFactor("a", false), b) })
+	addFunction("squareHalf", "r, offsets, b", func(p *halfProduct, b element) { p.reduceProduct(b, b) })
 	addFunction("addColumns", "r *columns, a, b", func(p *halfProduct, b element) {
 		for k := range columnCount {
 			p.emitStatement(fmt.Sprintf("%%s.StoreArray(&r[%d])", k), p.computeColumn(k, p.loadFactor("a", false), b))

@@ -11,6 +11,7 @@ import (
 	"go/format"
 	"log"
 	"os"
+	"slices"
 	"strings"
 )
 
@@ -33,20 +34,27 @@ type curve struct {
 	name    string
 	layouts []layout
 	kernels []kernel
+	// narrowKernels would gain nothing with AVX-512.
+	narrowKernels []kernel
 }
 
 // generateFiles returns the sources by file name.
 func (c *curve) generateFiles() (map[string][]byte, error) {
 	files := map[string][]byte{}
 	for _, l := range c.layouts {
-		tables := &constantTables{}
+		tables, kernels := &constantTables{}, c.kernels
 		fileName, suffix, source := strings.ToLower(c.name), c.name, header+"import \"simd/archsimd\"\n"
-		if l.limbCount == narrowLimbCount {
-			fileName, suffix = fileName+"_narrow", "Narrow"+suffix
+		isNarrow := l.limbCount == narrowLimbCount
+		if isNarrow {
+			fileName, suffix, kernels = fileName+"_narrow", "Narrow"+suffix, slices.Concat(kernels, c.narrowKernels)
 			source = header + "import (\n\"simd/archsimd\"\n\"unsafe\"\n)\n" + formatHalfProducts(l, tables, c.name)
 		}
-		for _, k := range c.kernels {
+		for _, k := range kernels {
 			p := newProgram(l, tables)
+			if isNarrow && !strings.Contains(k.parameters, "Point") {
+				// A packed limb may be the sum of two products, which saves a carry per formula.
+				p.maxStoredLimb *= 2
+			}
 			k.record(p)
 			source += fmt.Sprintf("\nfunc %s%s(%s, scratch *Scratch) {\n%s}\n", k.name, suffix, k.parameters, p.formatKernel(k.parameters, c.name))
 		}

@@ -14,7 +14,8 @@ type narrowLimbs struct {
 	// addresses has each element that is in memory, by its first limb. All limbs of an element come from one operation.
 	addresses map[*value]string
 	// slotCount is the number of elements that were put in the scratch memory.
-	slotCount int
+	slotCount  int
+	hasOddHalf bool
 	// finalStores follow the last product, so that a kernel's result may alias its operands.
 	finalStores []func()
 }
@@ -97,17 +98,35 @@ func (p *narrowLimbs) carryLimbs(residues, estimates element, shift int, maxErro
 
 func (p *narrowLimbs) carry(a element) element { return p.carryLimbs(a, a, 0, 0) }
 
-// scaleLimbs carries a multiple that would overflow. The multiple of each limb's upper bits estimates it.
-func (p *narrowLimbs) scaleLimbs(a element, factor *value) element {
-	if a.getBound()*factor.bound <= p.getMaxSummand() {
-		return p.mapLimbs(func(i int) *value { return p.multiplyLimbs(a[i], factor) })
-	}
+// sumMultiples carries a sum with a large multiple. The same sum of the limbs' upper bits estimates it.
+func (p *narrowLimbs) sumMultiples(multiples []multiple) element {
 	const shift = 8
-	residues := p.mapLimbs(func(i int) *value { return p.emit(unbounded, "%s.Mul(%s)", a[i], factor) })
-	estimates := p.mapLimbs(func(i int) *value {
-		return p.multiplyLimbs(p.emitExact(a[i].bound/(1<<shift)+1, fmt.Sprintf("%%s.ShiftAllRight(%d)", shift), a[i]), factor)
+	var bound, maxError float64
+	upperMultiples := slices.Clone(multiples)
+	for index, m := range multiples {
+		factorBound := 1.0
+		if m.factor != nil {
+			factorBound = m.factor.bound
+		}
+		bound, maxError = max(bound, m.a.getBound()*factorBound), maxError+(1<<shift)*factorBound
+		upperMultiples[index].a = p.mapLimbs(func(i int) *value {
+			return p.emitExact(m.a[i].bound/(1<<shift)+1, fmt.Sprintf("%%s.ShiftAllRight(%d)", shift), m.a[i])
+		})
+	}
+	if bound <= p.getMaxSummand() {
+		return p.addMultiples(multiples)
+	}
+	residues := p.mapLimbs(func(i int) (sum *value) {
+		for _, m := range multiples {
+			term := m.a[i]
+			if m.factor != nil {
+				term = p.emit(unbounded, "%s.Mul(%s)", term, m.factor)
+			}
+			sum = p.addModulo(sum, term)
+		}
+		return sum
 	})
-	return p.carryLimbs(residues, estimates, shift, (1<<shift)*factor.bound)
+	return p.carryLimbs(residues, p.addMultiples(upperMultiples), shift, maxError)
 }
 
 func (*narrowLimbs) fitsColumns(products ...product) bool {
@@ -116,6 +135,11 @@ func (*narrowLimbs) fitsColumns(products ...product) bool {
 		bound += factors[0].getBound() * factors[1].getBound()
 	}
 	return bound <= maxTerm
+}
+
+// emitCall records a statement on memory, which is never merged with an equal one.
+func (p *narrowLimbs) emitCall(pattern string, arguments ...any) {
+	p.values = append(p.values, &value{expression: fmt.Sprintf(pattern, arguments...), isStatement: true})
 }
 
 func (p *narrowLimbs) allocateSlot() string {
@@ -141,19 +165,33 @@ func (p *narrowLimbs) reduceProducts(usedLaneCount int, products []product) elem
 	for _, factor := range slices.Concat(products[0][:], products[len(products)-1][:])[:2*len(products)] {
 		operands = append(operands, p.getAddress(factor))
 	}
-	function, slot := "multiply", p.allocateSlot()
-	switch {
-	case len(products) == 2:
-		function = "sumProducts"
-	case usedLaneCount <= laneCount/2:
-		p.emitStatement(fmt.Sprintf("multiplyHalfCURVE(&%s, getHalf(%s, 0), getHalf(%s, 0), biasesCURVE)", slot, operands[0], operands[1]))
-		return p.mapLimbs(func(i int) *value {
-			return p.emitExact(maxProductLimb, "%s.Sub(%s)", p.loadLimb(slot, i), p.loadIntegers(halfRadix))
-		})
-	case operands[0] == operands[1]:
-		function, operands = "square", operands[:1]
+	slot, offsets := p.allocateSlot(), "halfOffsets"
+	emitHalf := func(result string, half int) {
+		getHalves := func(addresses []string) (arguments string) {
+			for _, address := range addresses {
+				arguments += fmt.Sprintf("getHalf(%s, %d), ", address, half)
+			}
+			return arguments
+		}
+		function, factors, addends := "multiplyHalf", operands[:2], "biasesCURVE"
+		if len(products) == 2 {
+			p.emitCall("addColumnsCURVE(&scratch.columns, %s%s)", getHalves(operands[2:]), addends)
+			addends = "&scratch.columns"
+		}
+		if factors[0] == factors[1] {
+			function, factors = "squareHalf", factors[:1]
+		}
+		p.emitCall("%sCURVE(getHalf(&%s, %d), %s, %s%s)", function, result, half, offsets, getHalves(factors), addends)
 	}
-	p.emitStatement(fmt.Sprintf("narrowFieldCURVE.%s(&%s, %s, scratch)", function, slot, strings.Join(operands, ", ")))
+	if usedLaneCount > laneCount/2 {
+		if !p.hasOddHalf {
+			p.emitCall("scratch.oddHalf[0][0] = %d", -halfRadix)
+			p.hasOddHalf = true
+		}
+		emitHalf("scratch.oddHalf", 1)
+		offsets = "getHalf(&scratch.oddHalf, 0)"
+	}
+	emitHalf(slot, 0)
 	return p.mapLimbs(func(i int) *value {
 		limb := p.loadLimb(slot, i)
 		limb.bound = maxProductLimb

@@ -21,7 +21,8 @@ func (p *program) permute(a element, sources ...int64) element {
 }
 
 // combineLanes gives lane i the value of sums[i]. The remaining lanes have no meaning.
-func (p *program) combineLanes(a element, sums ...sum) (result element) {
+func (p *program) combineLanes(a element, sums ...sum) element {
+	var multiples []multiple
 	for index := range len(slices.MaxFunc(sums, func(a, b sum) int { return len(a) - len(b) })) {
 		factors, sources := make([]int64, len(sums)), make([]int64, len(sums))
 		for lane, terms := range sums {
@@ -29,19 +30,16 @@ func (p *program) combineLanes(a element, sums ...sum) (result element) {
 				factors[lane], sources[lane] = terms[index].factor, terms[index].lane
 			}
 		}
-		summand := a
+		summand := multiple{a: a}
 		if !slices.Equal(sources, []int64{0, 1, 2, 3, 4, 5, 6, 7}[:len(sources)]) {
-			summand = p.permute(a, sources...)
+			summand.a = p.permute(a, sources...)
 		}
 		if slices.Min(factors) != 1 || slices.Max(factors) != 1 {
-			summand = p.scale(summand, factors...)
+			summand.factor = p.loadIntegers(factors...)
 		}
-		if index > 0 {
-			summand = p.add(result, summand)
-		}
-		result = summand
+		multiples = append(multiples, summand)
 	}
-	return result
+	return p.sumMultiples(multiples)
 }
 
 // multiplyLanes gives lane i the product of the two lanes in pairs[i].

@@ -42,10 +42,12 @@ type program struct {
 	values       []*value
 	byExpression map[string]*value
 	hasStored    bool
+	// Only the first usedLaneCount lanes of a product have a meaning.
+	usedLaneCount int
 }
 
 func newProgram(l layout, tables *constantTables) *program {
-	p := &program{layout: l, tables: tables, byExpression: map[string]*value{}}
+	p := &program{layout: l, tables: tables, byExpression: map[string]*value{}, usedLaneCount: laneCount}
 	if p.representation = (wideLimbs{p}); l.limbCount == narrowLimbCount {
 		p.representation = &narrowLimbs{program: p, addresses: map[*value]string{}}
 	}
@@ -79,6 +81,14 @@ func (p *program) emitExact(bound float64, pattern string, operands ...*value) *
 		panic(fmt.Sprintf("%s can reach %g, and overflow", v.expression, v.bound))
 	}
 	return v
+}
+
+// addModulo returns sum + term with wraparound. A nil sum is 0.
+func (p *program) addModulo(sum, term *value) *value {
+	if sum == nil {
+		return term
+	}
+	return p.emit(unbounded, "%s.Add(%s)", sum, term)
 }
 
 func findRow(rows *[]string, row string) int {

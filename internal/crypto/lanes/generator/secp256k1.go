@@ -22,6 +22,8 @@ var secp256k1 = curve{name: "Secp256k1", layouts: []layout{
 		p.prepareWeierstrassAddends(p.sumFirstLanes(laneZ+1, product{p.load("p"), p.loadConstants(beta, "1")}))
 	}},
 	{"addPacked", "r, p, q *Element", (*program).addPackedWeierstrass},
+}, narrowKernels: []kernel{
+	{"addHalf", "r, p, q *Point", limitLanes(func(p *program) { p.addWeierstrass(false) })},
 }}
 
 func (p *program) doubleWeierstrass() {

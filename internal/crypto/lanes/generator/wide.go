@@ -51,10 +51,7 @@ func (p wideLimbs) carry(a element) element {
 	})
 }
 
-func (p wideLimbs) scaleLimbs(a element, factor *value) element {
-	a = p.carryIfLarge(a, factor.bound)
-	return p.mapLimbs(func(i int) *value { return p.multiplyLimbs(a[i], factor) })
-}
+func (p wideLimbs) sumMultiples(multiples []multiple) element { return p.addMultiples(multiples) }
 
 func (p wideLimbs) fitsColumns(products ...product) bool {
 	var columns [2*wideLimbCount - 1]float64
@@ -110,11 +107,7 @@ func (p wideLimbs) accumulateEstimate(c *column, x, y *value) {
 }
 
 func (p wideLimbs) addResidue(c *column, x, y *value) {
-	if term := p.emit(unbounded, "%s.Mul(%s)", x, y); c.residue == nil {
-		c.residue = term
-	} else {
-		c.residue = p.emit(unbounded, "%s.Add(%s)", c.residue, term)
-	}
+	c.residue = p.addModulo(c.residue, p.emit(unbounded, "%s.Mul(%s)", x, y))
 }
 
 // visitTerms visits the two symmetric terms of a square once, with isDoubled set.
