@@ -99,14 +99,15 @@ func prepareSums(isFixed bool) func() {
 		elements[i] = modq.Load(drawBytes(modq.Size, isFixed))
 	}
 	var halves [2]blocks.Sums
-	for i := range halves[0].Low {
-		halves[0].Low[i], halves[1].High[i] = uint64(digits[i])<<56, uint64(int8(digits[i+1])>>1)
+	for i := range halves[0].Lower {
+		halves[0].Lower[i], halves[1].Upper[i] = uint64(digits[i])<<48, uint64(int8(digits[i+1])>>1)<<32
 	}
 	var combiner modq.Combiner
 	combiner.SetCoefficients(modq.Load(drawBytes(modq.Size, false)), modq.Load(drawBytes(modq.Size, false)), modq.Load(drawBytes(modq.Size, false)))
 	group, encodings := (*[modq.GroupSize]modq.Element)(elements), make([]byte, len(elements)*modq.Size)
 	return func() {
-		modq.MultiplySubtract(group, group, (*[modq.GroupSize]uint8)(digits), &halves)
+		modq.EncodeDifferences(encodings, modq.Size, digits, &halves)
+		modq.MultiplySubtract(group, encodings, modq.Size, (*[modq.GroupSize]uint8)(digits), &halves)
 		combiner.Combine(encodings, digits, elements, elements, elements)
 		modq.SumMultiples(elements[:len(elements)/2], []int64{3, -5}, encodings)
 		elements[1] = elements[2].Multiply(elements[3])
@@ -116,7 +117,9 @@ func prepareSums(isFixed bool) func() {
 
 // prepareTrees covers the steps that a VOLE's secret digits select by masks.
 func prepareTrees(isFixed bool) func() {
-	var leaves [blocks.LeafCount]blocks.Vector
+	var permutation blocks.Permutation
+	permutation.SetKey(blocks.Block{})
+	var leaves, scratch [blocks.LeafCount]blocks.Vector
 	var masks [blocks.Depth]blocks.Vector
 	var totals, weighted blocks.Sums
 	rand.Read(blocks.AsBytes(leaves[:]))
@@ -127,7 +130,7 @@ func prepareTrees(isFixed bool) func() {
 			blocks.XorMasked(leaves[level:level+1], &leaves[level+1], masks[level:])
 		}
 		blocks.SplitNodes(leaves[:2], leaves[2:4], &masks[0], &leaves[4])
-		blocks.AddLeaves(&leaves, &masks, &totals, &weighted)
+		permutation.AddHashes(&scratch, &leaves, 1, blocks.Tweak{}, &masks, &totals, &weighted)
 	}
 }
 

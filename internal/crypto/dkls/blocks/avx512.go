@@ -2,7 +2,10 @@
 
 package blocks
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+	"unsafe"
+)
 
 // half is a half of a Vector.
 type half = archsimd.Uint64x8
@@ -13,48 +16,6 @@ func loadHalf(v *Vector, index uint) half {
 
 func storeHalf(v *Vector, index uint, value half) {
 	value.AsUint8x64().StoreArray((*[64]byte)(v[index%2*64:]))
-}
-
-func xorMaskedAVX512(targets []Vector, operand *Vector, masks []Vector) {
-	lower, upper := loadHalf(operand, 0), loadHalf(operand, 1)
-	for i := range masks[:len(targets)] {
-		storeHalf(&targets[i], 0, loadHalf(&targets[i], 0).Xor(lower.And(loadHalf(&masks[i], 0))))
-		storeHalf(&targets[i], 1, loadHalf(&targets[i], 1).Xor(upper.And(loadHalf(&masks[i], 1))))
-	}
-	archsimd.ClearAVXUpperBits()
-}
-
-func splitNodesAVX512(lower, upper []Vector, mask, sum *Vector) {
-	for index := range uint(2) {
-		var total half
-		swapped := loadHalf(mask, index)
-		for i := range upper[:len(lower)] {
-			node := loadHalf(&lower[i], index)
-			child := loadHalf(&upper[i], index).Xor(node.And(swapped))
-			storeHalf(&lower[i], index, node.Xor(child))
-			storeHalf(&upper[i], index, child)
-			total = total.Xor(child)
-		}
-		storeHalf(sum, index, total)
-	}
-	archsimd.ClearAVXUpperBits()
-}
-
-func xorLeavesAVX512(leaves *[LeafCount]Vector, total *Vector, bitSums *[Depth]Vector) {
-	for i := range uint(2) {
-		load := func(x int) half { return loadHalf(&leaves[x], i) }
-		xorFour := func(a, b, c, d half) (odd, upper, all half) { return b.Xor(d), c.Xor(d), c.Xor(d).Xor(a.Xor(b)) }
-		odd0, upper0, all0 := xorFour(load(0), load(1), load(2), load(3))
-		odd1, upper1, all1 := xorFour(load(4), load(5), load(6), load(7))
-		odd2, upper2, all2 := xorFour(load(8), load(9), load(10), load(11))
-		odd3, upper3, all3 := xorFour(load(12), load(13), load(14), load(15))
-		storeHalf(&bitSums[0], i, odd0.Xor(odd1).Xor(odd2.Xor(odd3)))
-		storeHalf(&bitSums[1], i, upper0.Xor(upper1).Xor(upper2.Xor(upper3)))
-		storeHalf(&bitSums[2], i, all1.Xor(all3))
-		storeHalf(&bitSums[3], i, all2.Xor(all3))
-		storeHalf(total, i, all2.Xor(all3).Xor(all0.Xor(all1)))
-	}
-	archsimd.ClearAVXUpperBits()
 }
 
 // A tile is a square of 8 by 8 bits in one word. rowsToTiles gathers word c from byte c of each
@@ -95,37 +56,41 @@ func transposeAVX512(matrix *Matrix) {
 	archsimd.ClearAVXUpperBits()
 }
 
-// addLeavesAVX512 defers the carries. One pass sums the words modulo 2^64, and a
-// second sums their upper halves exactly, from which the carries follow.
+// addLeavesAVX512 computes what partialSums and finishSums do.
 func addLeavesAVX512(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, weighted *Sums) {
-	shift := archsimd.BroadcastUint64x8(32)
 	for i := range uint(2) {
-		var wrappedTotal, wrappedSum, total, sum, activeShift half
-		for range 2 {
-			wrappedTotal, wrappedSum = total, sum
-			load := func(x int) half { return loadHalf(&leaves[x], i).ShiftRight(activeShift) }
-			addFour := func(a, b, c, d half) (odd, upper, all half) { return b.Add(d), c.Add(d), c.Add(d).Add(a.Add(b)) }
-			odd0, upper0, all0 := addFour(load(0), load(1), load(2), load(3))
-			odd1, upper1, all1 := addFour(load(4), load(5), load(6), load(7))
-			odd2, upper2, all2 := addFour(load(8), load(9), load(10), load(11))
-			odd3, upper3, all3 := addFour(load(12), load(13), load(14), load(15))
-			total = all2.Add(all3).Add(all0.Add(all1))
-			negate := func(bitSum half, bit int) half {
-				mask := loadHalf(&masks[bit], i)
-				return bitSum.Xor(mask).Sub(mask)
-			}
-			sum = negate(all2.Add(all3), 3)
-			sum = sum.Add(sum).Add(negate(all1.Add(all3), 2))
-			sum = sum.Add(sum).Add(negate(upper0.Add(upper1).Add(upper2.Add(upper3)), 1))
-			sum, activeShift = sum.Add(sum).Add(negate(odd0.Add(odd1).Add(odd2.Add(odd3)), 0)), shift
-		}
-		store := func(s *Sums, wrapped, upper half) {
-			wrapped.StoreArray((*[8]uint64)(s.Low[i%2*8:]))
-			lower := wrapped.Sub(upper.ShiftLeft(shift)).AsInt64x8()
-			upper.AsInt64x8().Add(lower.ShiftAllRight(32)).ShiftAllRight(32).AsUint64x8().StoreArray((*[8]uint64)(s.High[i%2*8:]))
-		}
-		store(totals, wrappedTotal, total)
-		store(weighted, wrappedSum, sum)
+		totalLower, totalUpper, lower, upper := addHalves((*[2*LeafCount - 1]half)(unsafe.Pointer(&leaves[0][64*i])),
+			loadHalf(&masks[0], i), loadHalf(&masks[1], i), loadHalf(&masks[2], i), loadHalf(&masks[3], i))
+		totalLower.Store(totals.Lower[8*i:])
+		totalUpper.Store(totals.Upper[8*i:])
+		lower.Store(weighted.Lower[8*i:])
+		upper.Store(weighted.Upper[8*i:])
 	}
 	archsimd.ClearAVXUpperBits()
+}
+
+// addHalves finds leaf x at l[2x].
+func addHalves(l *[2*LeafCount - 1]half, m0, m1, m2, m3 half) (totalLower, totalUpper, lower, upper half) {
+	average := func(x, y half) half { return x.AsUint16x32().Average(y.AsUint16x32()).AsUint64x8() }
+	averageFour := func(a, b, c, d half) (odd, upper, all half) {
+		return average(b, d), average(c, d), average(average(a, b), average(c, d))
+	}
+	odd0, upper0, all0 := averageFour(l[0], l[2], l[4], l[6])
+	odd1, upper1, all1 := averageFour(l[8], l[10], l[12], l[14])
+	odd2, upper2, all2 := averageFour(l[16], l[18], l[20], l[22])
+	odd3, upper3, all3 := averageFour(l[24], l[26], l[28], l[30])
+	totalUpper = average(average(all0, all1), average(all2, all3)).ShiftAllRight(28)
+	upper = average(average(odd0, odd1), average(odd2, odd3)).ShiftAllRight(29).Xor(m0).
+		Add(average(average(upper0, upper1), average(upper2, upper3)).ShiftAllRight(28).Xor(m1)).
+		Add(average(all1, all3).ShiftAllRight(27).Xor(m2).Add(average(all2, all3).ShiftAllRight(26).Xor(m3)))
+
+	addFour := func(a, b, c, d half) (odd, upper, all half) { return b.Add(d), c.Add(d), c.Add(d).Add(a.Add(b)) }
+	odd0, upper0, all0 = addFour(l[0], l[2], l[4], l[6])
+	odd1, upper1, all1 = addFour(l[8], l[10], l[12], l[14])
+	odd2, upper2, all2 = addFour(l[16], l[18], l[20], l[22])
+	odd3, upper3, all3 = addFour(l[24], l[26], l[28], l[30])
+	sum := odd0.Add(odd1).Add(odd2.Add(odd3)).Xor(m0).Sub(m0).
+		Add(upper0.Add(upper1).Add(upper2.Add(upper3)).Xor(m1).Sub(m1).ShiftAllLeft(1)).
+		Add(all1.Add(all3).Xor(m2).Sub(m2).ShiftAllLeft(2).Add(all2.Add(all3).Xor(m3).Sub(m3).ShiftAllLeft(3)))
+	return all0.Add(all1).Add(all2.Add(all3)).Sub(totalUpper.ShiftAllLeft(32)), totalUpper, sum.Sub(upper.ShiftAllLeft(32)), upper
 }

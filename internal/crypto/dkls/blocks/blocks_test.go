@@ -107,6 +107,79 @@ func TestXorOperationsMatchTheirDefinitions(t *testing.T) {
 	})
 }
 
+// joinWord checks the bounds of one integer of sums, and returns it.
+func joinWord(t *testing.T, sums *Sums, index int) *big.Int {
+	lower, upper := big.NewInt(int64(sums.Lower[index])), big.NewInt(int64(sums.Upper[index]))
+	require.LessOrEqual(t, max(lower.BitLen(), upper.BitLen()), 57)
+	return lower.Add(lower, upper.Lsh(upper, 32))
+}
+
+func TestAddHashesMatchesHashAndAddLeaves(t *testing.T) {
+	runAtEachLevel(t, func(t *testing.T, random *rand.Rand) {
+		for trial := range 100 {
+			var p Permutation
+			p.SetKey(*GetBlock(drawVectors(random, 1), 0))
+			tweak, firstIndex := Tweak{random.Uint64(), random.Uint32(), random.Uint32()}, trial%2
+			leaves, hashes, scratch := drawVectors(random, LeafCount), drawVectors(random, LeafCount), drawVectors(random, LeafCount)
+			var masks [Depth]Vector
+			for bit := range masks {
+				SetMask(&masks[bit], byte(random.Uint32()))
+			}
+			var expected, actual [2]Sums
+			p.Hash(hashes, leaves, tweak)
+			AddLeaves((*Matrix)(hashes), &masks, &expected[0], &expected[1])
+			p.AddHashes((*Matrix)(scratch), (*Matrix)(leaves), firstIndex, tweak, &masks, &actual[0], &actual[1])
+			// Leaf 0 has the weight 0, so it affects only the totals.
+			for kind := firstIndex; kind < len(expected); kind++ {
+				for i := range wordCount {
+					require.Zero(t, joinWord(t, &expected[kind], i).Cmp(joinWord(t, &actual[kind], i)))
+				}
+			}
+		}
+	})
+}
+
+func TestSetMaskMatchesItsDefinition(t *testing.T) {
+	runAtEachLevel(t, func(t *testing.T, random *rand.Rand) {
+		for laneBits := range 1 << LaneCount {
+			mask := drawVectors(random, 1)[0]
+			SetMask(&mask, byte(laneBits))
+			for i := range mask {
+				require.Equal(t, -byte(laneBits>>(i/BlockSize)&1), mask[i])
+			}
+		}
+	})
+}
+
+// Each leaf is one of two words, which reaches the largest errors of the estimates.
+func TestAddLeavesKeepsItsBoundsOnExtremeWords(t *testing.T) {
+	words := []uint64{0, 1<<48 - 1, 1 << 48, 1<<49 - 1, 1<<64 - 1, 1<<64 - 1<<48, 1<<64 - 1<<49}
+	runAtEachLevel(t, func(t *testing.T, random *rand.Rand) {
+		for trial := range 20 * len(words) * len(words) {
+			pair, digit := [2]uint64{words[trial%len(words)], words[trial/len(words)%len(words)]}, random.IntN(LeafCount)
+			var leaves [LeafCount]Vector
+			var masks [Depth]Vector
+			for bit := range masks {
+				SetMask(&masks[bit], -byte(digit>>bit&1))
+			}
+			var expected [2][wordCount]big.Int
+			for x := range leaves {
+				for i := range wordCount {
+					word := new(big.Int).SetUint64(pair[min(random.IntN(2+i), 1)])
+					putWord(&leaves[x], i, word.Uint64())
+					expected[0][i].Add(&expected[0][i], word)
+					expected[1][i].Add(&expected[1][i], word.Mul(word, big.NewInt(int64((x^digit)-digit))))
+				}
+			}
+			var sums [2]Sums
+			AddLeaves(&leaves, &masks, &sums[0], &sums[1])
+			for i := range 2 * wordCount {
+				require.Zero(t, joinWord(t, &sums[i%2], i/2).Cmp(&expected[i%2][i/2]))
+			}
+		}
+	})
+}
+
 func TestAddLeavesMatchesBigIntegers(t *testing.T) {
 	runAtEachLevel(t, func(t *testing.T, random *rand.Rand) {
 		for range 300 {
@@ -129,8 +202,7 @@ func TestAddLeavesMatchesBigIntegers(t *testing.T) {
 					expected[1].Add(&expected[1], word.Mul(word, big.NewInt(int64((x^digit)-digit))))
 				}
 				for kind := range sums {
-					actual := big.NewInt(int64(sums[kind].High[i]))
-					require.Zero(t, actual.Lsh(actual, 64).Add(actual, new(big.Int).SetUint64(sums[kind].Low[i])).Cmp(&expected[kind]))
+					require.Zero(t, joinWord(t, &sums[kind], i).Cmp(&expected[kind]))
 				}
 			}
 		}
@@ -199,10 +271,13 @@ func BenchmarkOperations(b *testing.B) {
 		p.SetKey(Block{})
 		input, output := drawVectors(random, LeafCount), drawVectors(random, LeafCount)
 		for name, operation := range map[string]func(){
-			"SetKey":      func() { p.SetKey(Block{}) },
-			"Hash":        func() { p.Hash(output, input, Tweak{}) },
-			"XorLeaves":   func() { XorLeaves((*Matrix)(input), &output[Depth], (*[Depth]Vector)(output)) },
-			"AddLeaves":   func() { AddLeaves((*Matrix)(input), (*[Depth]Vector)(output), &sums[0], &sums[1]) },
+			"SetKey":    func() { p.SetKey(Block{}) },
+			"Hash":      func() { p.Hash(output, input, Tweak{}) },
+			"XorLeaves": func() { XorLeaves((*Matrix)(input), &output[Depth], (*[Depth]Vector)(output)) },
+			"AddLeaves": func() { AddLeaves((*Matrix)(input), (*[Depth]Vector)(output), &sums[0], &sums[1]) },
+			"AddHashes": func() {
+				p.AddHashes((*Matrix)(output), (*Matrix)(input), 0, Tweak{}, (*[Depth]Vector)(input), &sums[0], &sums[1])
+			},
 			"Transpose":   func() { Transpose((*Matrix)(input)) },
 			"HashColumns": func() { HashColumns(output, &[...][]Vector{input, input, input, input, input}, Block{}) },
 		} {

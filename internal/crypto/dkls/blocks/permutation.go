@@ -11,10 +11,10 @@ type level int
 
 const (
 	levelPortable level = iota
-	// levelAVX2 has AES on 128 bits, and levelVAES on 256.
+	// levelAVX2 has logic and integers on 256 bits. It has AES and carry-less products on 128 bits, and levelVAES on 256.
 	levelAVX2
 	levelVAES
-	// levelAVX512 has AES, logic, byte permutations and products over GF(2) on 512 bits.
+	// levelAVX512 has AES, logic, byte permutations and products of bit matrices on 512 bits.
 	levelAVX512
 )
 
@@ -57,7 +57,7 @@ func newCipher(key Block) cipher.Block {
 // Permute sets each block of output to P of that block of input, which may be the same slice.
 func (p *Permutation) Permute(output, input []Vector) {
 	if activeLevel >= levelAVX2 {
-		p.encryptVectors(output[:len(input)], input, Tweak{}, 0)
+		p.encryptVectors(output[:len(input)], input, Tweak{}, false)
 	} else {
 		for i := range input {
 			p.encryptPortable(&output[i], &input[i])
@@ -71,10 +71,21 @@ func (p *Permutation) Permute(output, input []Vector) {
 // and Yu (ePrint 2019/074, section 7.4).
 func (p *Permutation) Hash(output, input []Vector, tweak Tweak) {
 	if output = output[:len(input)]; activeLevel >= levelAVX2 {
-		p.encryptVectors(output, input, tweak, ^uint64(0))
+		p.encryptVectors(output, input, tweak, true)
 	} else {
 		p.hashPortable(output, input, tweak)
 	}
+}
+
+// AddHashes is Hash of the leaves, followed by AddLeaves. It overwrites scratch. The hashes of the leaves before
+// firstIndex may be replaced by any values.
+func (p *Permutation) AddHashes(scratch, leaves *[LeafCount]Vector, firstIndex int, tweak Tweak, masks *[Depth]Vector, totals, weighted *Sums) {
+	if activeLevel == levelVAES {
+		p.addHashesVAES(scratch, leaves, tweak, masks, totals, weighted)
+		return
+	}
+	p.Hash(scratch[firstIndex:], leaves[firstIndex:], tweak)
+	AddLeaves(scratch, masks, totals, weighted)
 }
 
 // hashPortable has one loop per step, so that the processor overlaps independent AES calls.

@@ -6,25 +6,49 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 )
 
-// This file has the operations on many elements. With AVX-512, group_vector.go computes the same results.
+// This file has the operations on many elements. With AVX2, group_vector.go computes the same results.
 
 // GroupSize is the number of elements in a vector.
 const GroupSize = blocks.LaneCount
 
-// MultiplySubtract sets output[i] to a[i]*factors[i] - b_i mod q, for one group. The two halves of b_i are in lane i of
-// halves, each of whose High words is below 2^7 in magnitude.
-func MultiplySubtract(output, a *[GroupSize]Element, factors *[GroupSize]uint8, halves *[2]blocks.Sums) {
+// MultiplySubtract sets output[i] to a_i*factors[i] - b_i mod q, for one group. Element a_i is encoded at a[i*stride].
+// The two halves of b_i are in lane i of halves.
+func MultiplySubtract(output *[GroupSize]Element, a []byte, stride uint32, factors *[GroupSize]uint8, halves *[2]blocks.Sums) {
 	if hasVectors {
-		multiplySubtractAVX512(output, a, factors, halves)
+		multiplySubtractAVX2(asBytes(output[:]), Size, a, stride, factors, halves)
 		return
 	}
-	lower, upper := &halves[0], &halves[1]
 	for lane := range output {
-		i := 2 * lane
-		output[lane] = a[lane].multiplySubtract(factors[lane], &unreduced{
-			lower.Low[i], lower.Low[i+1], upper.Low[i], upper.Low[i+1], lower.High[i], lower.High[i+1], upper.High[i], upper.High[i+1],
-		})
+		output[lane] = Load(a[lane*int(stride):]).multiplySubtractLane(factors[lane], halves, lane)
 	}
+}
+
+// EncodeDifferences encodes a - b_i mod q at output[i*stride], for the b_i of MultiplySubtract and the encoding of a.
+func EncodeDifferences(output []byte, stride uint32, a []byte, halves *[2]blocks.Sums) {
+	if hasVectors {
+		multiplySubtractAVX2(output, stride, a, 0, &unitFactors, halves)
+		return
+	}
+	for lane := range GroupSize {
+		Load(a).multiplySubtractLane(1, halves, lane).Store(output[lane*int(stride):])
+	}
+}
+
+var unitFactors = [GroupSize]uint8{1, 1, 1, 1, 1, 1, 1, 1}
+
+// joinColumns returns lower + upper*2^32 in two's complement, for signed arguments.
+func joinColumns(lower, upper uint64) (low, high uint64) {
+	return lower + upper<<32, uint64((int64(upper) + int64(lower)>>32) >> 32)
+}
+
+func (a Element) multiplySubtractLane(factor uint8, halves *[2]blocks.Sums, lane int) Element {
+	var b unreduced
+	i := 2 * (uint(lane) % GroupSize)
+	b.low0, b.high0 = joinColumns(halves[0].Lower[i], halves[0].Upper[i])
+	b.low1, b.high1 = joinColumns(halves[0].Lower[i+1], halves[0].Upper[i+1])
+	b.low2, b.high2 = joinColumns(halves[1].Lower[i], halves[1].Upper[i])
+	b.low3, b.high3 = joinColumns(halves[1].Lower[i+1], halves[1].Upper[i+1])
+	return a.multiplySubtract(factor, &b)
 }
 
 // SumMultiples adds weights[k] times element i of stream k to each sums[i]. The streams have len(sums) encoded elements each, and are
@@ -33,35 +57,37 @@ func SumMultiples(sums []Element, weights []int64, streams []byte) {
 	streamSize, doneCount := len(sums)*Size, 0
 	if hasVectors {
 		doneCount = len(sums) / GroupSize * GroupSize
-		sumMultiplesAVX512(sums[:doneCount], weights, streams, streamSize)
+		sumMultiplesAVX2(sums[:doneCount], weights, streams, streamSize)
 	}
-	// A word is summed modulo 2^64, and its upper half exactly, from which the carries follow.
-	getHigh := func(wrapped, upper int64) uint64 { return uint64((upper + (wrapped-upper<<32)>>32) >> 32) }
 	for i := doneCount; i < len(sums); i++ {
-		var w0, w1, w2, w3, u0, u1, u2, u3 int64
+		// A word is summed modulo 2^64, and its upper half exactly, from which the carries follow.
+		var w0, w1, w2, w3, u0, u1, u2, u3 uint64
 		for k, weight := range weights {
 			encoding := (*[Size]byte)(streams[k*streamSize+i*Size:])
-			subtract := func(wrapped, upper int64, offset int) (int64, int64) {
+			subtract := func(wrapped, upper uint64, offset int) (uint64, uint64) {
 				word := binary.LittleEndian.Uint64(encoding[offset:])
-				return wrapped - weight*int64(word), upper - weight*int64(word>>32)
+				return wrapped - uint64(weight)*word, upper - uint64(weight)*(word>>32)
 			}
 			w0, u0 = subtract(w0, u0, 0)
 			w1, u1 = subtract(w1, u1, 8)
 			w2, u2 = subtract(w2, u2, 16)
 			w3, u3 = subtract(w3, u3, 24)
 		}
-		sums[i] = sums[i].multiplySubtract(1, &unreduced{
-			uint64(w0), uint64(w1), uint64(w2), uint64(w3), getHigh(w0, u0), getHigh(w1, u1), getHigh(w2, u2), getHigh(w3, u3),
-		})
+		var b unreduced
+		b.low0, b.high0 = joinColumns(w0-u0<<32, u0)
+		b.low1, b.high1 = joinColumns(w1-u1<<32, u1)
+		b.low2, b.high2 = joinColumns(w2-u2<<32, u2)
+		b.low3, b.high3 = joinColumns(w3-u3<<32, u3)
+		sums[i] = sums[i].multiplySubtract(1, &b)
 	}
 }
 
 // Combiner computes factor*e - (a*x + b*y + z) for constant e, a and b. It stores -a and -b times
 // the weight of each limb of x and y, so that the sum needs one short reduction.
 type Combiner struct {
+	vectors   vectorCombiner
 	e         Element
 	multiples [8]Element
-	vectors   vectorCombiner
 }
 
 // SetCoefficients must precede Combine. The coefficients may be any integers.
@@ -109,7 +135,7 @@ const MaxProductCount = 128
 // column, which keeps that column in registers, and reduces only the total.
 func SumProducts(a, b []Element) Element {
 	if b = b[:len(a)]; hasVectors {
-		return sumProductsAVX512(a, b)
+		return sumProductsAVX2(a, b)
 	}
 	var r0 column
 	for j := range a {

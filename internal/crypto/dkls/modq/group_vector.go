@@ -10,241 +10,320 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 )
 
-// A vector has one word or limb of each element of a group. No instruction of package archsimd gives the upper half
-// of a product, so the limbs have 32 or 26 bits. The tests reach each bound below with operands whose bits are all set.
+// A vector has one word, limb or column of each of 4 elements, in the order 0, 2, 1, 3, which needs the fewest shuffles.
+// A product has two unsigned factors of at most 32 bits. The tests reach each bound below with operands whose bits are all set.
 
 // hasVectors selects the functions of this file. Only tests change it.
-var hasVectors = archsimd.X86.AVX512()
+var hasVectors = archsimd.X86.AVX2()
 
 type (
-	vector = archsimd.Int64x8
-	// groupWords is the memory of a group of elements, or of their encodings.
-	groupWords = [4][GroupSize]int64
-	// shortLimbs holds a group in limbs of shortWidth bits.
-	shortLimbs [10][GroupSize]int64
+	vector = archsimd.Uint64x4
+	// shortLimbs holds laneCount elements in limbs of shortWidth bits.
+	shortLimbs [10]vector
+	// columns holds laneCount integers, each the sum of columns[i] * 2^(32i).
+	columns [8]vector
+	// groupColumns holds a group of integers.
+	groupColumns [GroupSize / laneCount]columns
 )
 
-const shortWidth = 26
-
-// These indexes select from the words of two vectors.
-var (
-	evenWords, oddWords    = [GroupSize]uint64{0, 2, 4, 6, 8, 10, 12, 14}, [GroupSize]uint64{1, 3, 5, 7, 9, 11, 13, 15}
-	lowerPairs, upperPairs = [GroupSize]uint64{0, 8, 1, 9, 2, 10, 3, 11}, [GroupSize]uint64{4, 12, 5, 13, 6, 14, 7, 15}
+const (
+	laneCount  = 4
+	shortWidth = 26
 )
 
-func asWords(group []Element) *groupWords {
-	return (*groupWords)(unsafe.Pointer((*[GroupSize]Element)(group)))
+// columnConstants holds each constant in every lane.
+type columnConstants struct {
+	// complement holds the limbs of c - 2^128, which are below 0.32 * 2^32.
+	complement [4][laneCount]uint64
+	// bias holds the limbs of q times 2^27. Each is between 2^58 and 2^59, so a column stays positive after a subtraction.
+	bias [8][laneCount]uint64
+	// factorIndexes moves 4 bytes into their lanes.
+	factorIndexes [32]int8
+	one           [laneCount]uint64
 }
 
-func encodingsAsWords(encodings []byte) *groupWords {
-	return (*groupWords)(unsafe.Pointer((*[GroupSize * Size]byte)(encodings)))
+var constants = func() *columnConstants {
+	k := &columnConstants{one: [laneCount]uint64{1, 1, 1, 1}}
+	for lane := range laneCount {
+		for i, limb := range splitIntoLimbs(Element{1<<64 - c0, 1<<64 - 1 - c1, 1<<64 - 2, 1<<64 - 1}) {
+			k.bias[i][lane] = uint64(limb) << 27
+		}
+		for i, limb := range splitIntoLimbs(Element{l0: c0, l1: c1}) {
+			k.complement[i%4][lane] |= uint64(limb)
+		}
+	}
+	for i := range k.factorIndexes {
+		k.factorIndexes[i] = -1
+	}
+	k.factorIndexes[0], k.factorIndexes[8], k.factorIndexes[16], k.factorIndexes[24] = 0, 2, 1, 3
+	return k
+}()
+
+func splitIntoLimbs(a Element) [8]uint32 {
+	return [8]uint32{uint32(a.l0), uint32(a.l0 >> 32), uint32(a.l1), uint32(a.l1 >> 32), uint32(a.l2), uint32(a.l2 >> 32), uint32(a.l3), uint32(a.l3 >> 32)}
 }
 
-func load(words *[GroupSize]int64) vector { return archsimd.LoadInt64x8Array(words) }
+func load(words *[laneCount]uint64) vector { return archsimd.LoadUint64x4Array(words) }
 
-func broadcast(x int64) vector { return archsimd.BroadcastInt64x8(x) }
+// asBytes returns the encodings of elements, which is not empty. They are its memory on amd64.
+func asBytes(elements []Element) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(&elements[0])), len(elements)*Size)
+}
 
-func shiftUnsigned(x vector, count uint64) vector { return x.ToBits().ShiftAllRight(count).AsInt64x8() }
+// strided addresses the encodings of laneCount elements, which are stride bytes apart.
+type strided struct {
+	first  unsafe.Pointer
+	stride uint32
+}
+
+// splitGroup checks the bounds of a group of encodings.
+func splitGroup(encodings []byte, stride uint32) (lower, upper strided) {
+	_ = encodings[(GroupSize-1)*uint64(stride)+Size-1]
+	return strided{unsafe.Pointer(&encodings[0]), stride}, strided{unsafe.Pointer(&encodings[laneCount*uint64(stride)]), stride}
+}
+
+func (s strided) getVector(index uintptr) *vector {
+	return (*vector)(unsafe.Add(s.first, index*uintptr(s.stride)))
+}
+
+func asVectors(elements []Element) *[laneCount]vector {
+	return (*[laneCount]vector)(unsafe.Pointer((*[laneCount]Element)(elements)))
+}
+
+// multiplyLimbs multiplies the lower halves of the words of a and b.
+func multiplyLimbs(a, b vector) vector { return a.AsUint32x8().MulWidenEven(b.AsUint32x8()) }
 
 func loadFactors(factors []uint8) vector {
-	return archsimd.Uint64x2{}.SetElem(0, binary.LittleEndian.Uint64(factors)).AsUint8x16().ExtendLo8ToUint64().AsInt64x8()
+	indexes := archsimd.LoadInt8x32Array(&constants.factorIndexes)
+	return archsimd.BroadcastUint32x8(binary.LittleEndian.Uint32(factors)).AsUint8x32().PermuteOrZeroGrouped(indexes).AsUint64x4()
 }
 
-func deinterleave(a, b vector) (even, odd vector) {
-	return a.ConcatPermute(b, archsimd.LoadUint64x8Array(&evenWords)), a.ConcatPermute(b, archsimd.LoadUint64x8Array(&oddWords))
+// transposeWords exchanges word j of argument i with word i of argument j.
+func transposeWords(a, b, c, d vector) (vector, vector, vector, vector) {
+	a, b, c, d = a.InterleaveLoGrouped(b), a.InterleaveHiGrouped(b), c.InterleaveLoGrouped(d), c.InterleaveHiGrouped(d)
+	return a.ConcatPermute128Scalars(0, 2, c), b.ConcatPermute128Scalars(0, 2, d), a.ConcatPermute128Scalars(1, 3, c), b.ConcatPermute128Scalars(1, 3, d)
 }
 
-func interleave(even, odd vector) (a, b vector) {
-	return even.ConcatPermute(odd, archsimd.LoadUint64x8Array(&lowerPairs)), even.ConcatPermute(odd, archsimd.LoadUint64x8Array(&upperPairs))
+// computeQuotients returns V div q for each integer V of l, whose columns are below 0.75 * 2^64.
+//
+// With h = l[7] div 2^32, V - h*q is between 0 and 2q, so the quotient is h or h + 1. It is h + 1 if and only if
+// V + (h+1)*c reaches (h+1) * 2^256, so it equals (V + (h+1)*c) div 2^256. No column exceeds 0.75 * 1.32 * 2^64.
+func (l *columns) computeQuotients() vector {
+	k := constants
+	estimate := l[7].ShiftAllRight(32).Add(load(&k.one))
+	return l[0].Add(multiplyLimbs(estimate, load(&k.complement[0]))).ShiftAllRight(32).
+		Add(l[1].Add(multiplyLimbs(estimate, load(&k.complement[1])))).ShiftAllRight(32).
+		Add(l[2].Add(multiplyLimbs(estimate, load(&k.complement[2])))).ShiftAllRight(32).
+		Add(l[3].Add(multiplyLimbs(estimate, load(&k.complement[3])))).ShiftAllRight(32).
+		Add(l[4].Add(estimate)).ShiftAllRight(32).Add(l[5]).ShiftAllRight(32).Add(l[6]).ShiftAllRight(32).Add(l[7]).ShiftAllRight(32)
 }
 
-// transposeGroup returns word i of each element in wi, for vectors in the order of groupWords.
-func transposeGroup(a, b, c, d vector) (w0, w1, w2, w3 vector) {
-	a, b = deinterleave(a, b)
-	c, d = deinterleave(c, d)
-	w0, w2 = deinterleave(a, c)
-	w1, w3 = deinterleave(b, d)
-	return w0, w1, w2, w3
+// storeRemainders subtracts quotients times q, which is adding quotients times c modulo 2^256.
+func (l *columns) storeRemainders(output strided, quotients vector) {
+	k := constants
+	l0 := l[0].Add(multiplyLimbs(quotients, load(&k.complement[0])))
+	l1 := l[1].Add(multiplyLimbs(quotients, load(&k.complement[1])))
+	l2 := l[2].Add(multiplyLimbs(quotients, load(&k.complement[2]))).Add(l1.Add(l0.ShiftAllRight(32)).ShiftAllRight(32))
+	l3 := l[3].Add(multiplyLimbs(quotients, load(&k.complement[3])))
+	l4 := l[4].Add(quotients).Add(l3.Add(l2.ShiftAllRight(32)).ShiftAllRight(32))
+	l6 := l[6].Add(l[5].Add(l4.ShiftAllRight(32)).ShiftAllRight(32))
+	a, c, b, d := transposeWords(l0.Add(l1.ShiftAllLeft(32)), l2.Add(l3.ShiftAllLeft(32)), l4.Add(l[5].ShiftAllLeft(32)), l6.Add(l[7].ShiftAllLeft(32)))
+	*output.getVector(0), *output.getVector(1), *output.getVector(2), *output.getVector(3) = a, b, c, d
 }
 
-func loadGroup(group *groupWords) (w0, w1, w2, w3 vector) {
-	return transposeGroup(load(&group[0]), load(&group[1]), load(&group[2]), load(&group[3]))
+// storeReduced encodes each integer modulo q. Each step is one chain of carries, so it alternates between independent ones.
+func (g *groupColumns) storeReduced(output []byte, stride uint32) {
+	lower, upper := splitGroup(output, stride)
+	lowerQuotients, upperQuotients := g[0].computeQuotients(), g[1].computeQuotients()
+	g[0].storeRemainders(lower, lowerQuotients)
+	g[1].storeRemainders(upper, upperQuotients)
 }
 
-func splitWord(word vector) (lower, upper vector) {
-	return word.And(broadcast(1<<32 - 1)), shiftUnsigned(word, 32)
+// sumVectors is the memory of two Sums, from the first of laneCount lanes. Two consecutive vectors hold two words of those lanes.
+type sumVectors [14]vector
+
+// setDifferences sets l to a*factors - b plus a multiple of q.
+func (l *columns) setDifferences(a strided, factors vector, b *sumVectors) {
+	k := constants
+	w0, w1, w2, w3 := transposeWords(*a.getVector(0), *a.getVector(2), *a.getVector(1), *a.getVector(3))
+	l[0] = multiplyLimbs(w0, factors).Add(load(&k.bias[0])).Sub(b[0].InterleaveLoGrouped(b[1]))
+	l[1] = multiplyLimbs(w0.ShiftAllRight(32), factors).Add(load(&k.bias[1])).Sub(b[4].InterleaveLoGrouped(b[5]))
+	l[2] = multiplyLimbs(w1, factors).Add(load(&k.bias[2])).Sub(b[0].InterleaveHiGrouped(b[1]))
+	l[3] = multiplyLimbs(w1.ShiftAllRight(32), factors).Add(load(&k.bias[3])).Sub(b[4].InterleaveHiGrouped(b[5]))
+	l[4] = multiplyLimbs(w2, factors).Add(load(&k.bias[4])).Sub(b[8].InterleaveLoGrouped(b[9]))
+	l[5] = multiplyLimbs(w2.ShiftAllRight(32), factors).Add(load(&k.bias[5])).Sub(b[12].InterleaveLoGrouped(b[13]))
+	l[6] = multiplyLimbs(w3, factors).Add(load(&k.bias[6])).Sub(b[8].InterleaveHiGrouped(b[9]))
+	l[7] = multiplyLimbs(w3.ShiftAllRight(32), factors).Add(load(&k.bias[7])).Sub(b[12].InterleaveHiGrouped(b[13]))
 }
 
-// storeReduced stores the sum of li * 2^(32i) mod q. Each limb is signed, and below 1.4 * 2^62 in magnitude.
-// Subtracting q times the rounded upper half of l7 leaves a magnitude below (0.5 + 0.36) * 2^256, so one conditional addition of q suffices.
-func storeReduced(output *groupWords, l0, l1, l2, l3, l4, l5, l6, l7 vector) {
-	// The quotient and the limbs of c are below 1.41 * 2^30, so a limb stays below (1.4 + 0.5) * 2^62.
-	k0, k1, k2, k3, mask := broadcast(c0%(1<<32)), broadcast(c0>>32), broadcast(c1%(1<<32)), broadcast(c1>>32), broadcast(1<<32-1)
-	quotient := l7.Add(broadcast(1 << 31)).ShiftAllRight(32)
-	l0 = l0.Add(quotient.Mul(k0))
-	l1 = l1.Add(quotient.Mul(k1)).Add(l0.ShiftAllRight(32))
-	l2 = l2.Add(quotient.Mul(k2)).Add(l1.ShiftAllRight(32))
-	l3 = l3.Add(quotient.Mul(k3)).Add(l2.ShiftAllRight(32))
-	l4 = l4.Add(quotient).Add(l3.ShiftAllRight(32))
-	l5 = l5.Add(l4.ShiftAllRight(32))
-	l6 = l6.Add(l5.ShiftAllRight(32))
-	l7 = l7.Sub(quotient.ShiftAllLeft(32)).Add(l6.ShiftAllRight(32))
-	// Adding q is subtracting c modulo 2^256.
-	isNegative := l7.ShiftAllRight(63)
-	l0 = l0.And(mask).Sub(k0.And(isNegative))
-	l1 = l1.And(mask).Sub(k1.And(isNegative)).Add(l0.ShiftAllRight(32))
-	l2 = l2.And(mask).Sub(k2.And(isNegative)).Add(l1.ShiftAllRight(32))
-	l3 = l3.And(mask).Sub(k3.And(isNegative)).Add(l2.ShiftAllRight(32))
-	l4 = l4.And(mask).Add(isNegative).Add(l3.ShiftAllRight(32))
-	l5 = l5.And(mask).Add(l4.ShiftAllRight(32))
-	l6 = l6.And(mask).Add(l5.ShiftAllRight(32))
-	l7 = l7.Add(l6.ShiftAllRight(32))
-	join := func(lower, upper vector) vector { return lower.And(mask).Or(upper.ShiftAllLeft(32)) }
-	a, c := interleave(join(l0, l1), join(l4, l5))
-	b, d := interleave(join(l2, l3), join(l6, l7))
-	a, b = interleave(a, b)
-	c, d = interleave(c, d)
-	a.StoreArray(&output[0])
-	b.StoreArray(&output[1])
-	c.StoreArray(&output[2])
-	d.StoreArray(&output[3])
-}
-
-func multiplySubtractAVX512(output, a *[GroupSize]Element, factors *[GroupSize]uint8, halves *[2]blocks.Sums) {
-	factor := loadFactors(factors[:])
-	loadSums := func(words *[2 * GroupSize]uint64) (even, odd vector) {
-		return deinterleave(archsimd.LoadUint64x8(words[:]).AsInt64x8(), archsimd.LoadUint64x8(words[GroupSize:]).AsInt64x8())
-	}
-	// The limbs are below 2^41.
-	subtract := func(word, low, high vector) (vector, vector) {
-		lower, upper := splitWord(word)
-		lowerSum, upperSum := splitWord(low)
-		return lower.Mul(factor).Sub(lowerSum), upper.Mul(factor).Sub(upperSum.Add(high.ShiftAllLeft(32)))
-	}
-	w0, w1, w2, w3 := loadGroup(asWords(a[:]))
-	low0, low1 := loadSums(&halves[0].Low)
-	high0, high1 := loadSums(&halves[0].High)
-	low2, low3 := loadSums(&halves[1].Low)
-	high2, high3 := loadSums(&halves[1].High)
-	l0, l1 := subtract(w0, low0, high0)
-	l2, l3 := subtract(w1, low1, high1)
-	l4, l5 := subtract(w2, low2, high2)
-	l6, l7 := subtract(w3, low3, high3)
-	storeReduced(asWords(output[:]), l0, l1, l2, l3, l4, l5, l6, l7)
+func multiplySubtractAVX2(output []byte, outputStride uint32, a []byte, stride uint32, factors *[GroupSize]uint8, halves *[2]blocks.Sums) {
+	var g groupColumns
+	lower, upper := splitGroup(a, stride)
+	g[0].setDifferences(lower, loadFactors(factors[:]), (*sumVectors)(unsafe.Pointer(&halves[0].Lower[0])))
+	g[1].setDifferences(upper, loadFactors(factors[laneCount:]), (*sumVectors)(unsafe.Pointer(&halves[0].Lower[2*laneCount])))
+	g.storeReduced(output, outputStride)
 	archsimd.ClearAVXUpperBits()
 }
 
-// sumMultiplesAVX512 transposes only the sums, whose limbs are below 2^40.
-func sumMultiplesAVX512(sums []Element, weights []int64, streams []byte, streamSize int) {
-	for i := 0; i < len(sums); i += GroupSize {
-		group := asWords(sums[i:])
-		lower0, upper0 := splitWord(load(&group[0]))
-		lower1, upper1 := splitWord(load(&group[1]))
-		lower2, upper2 := splitWord(load(&group[2]))
-		lower3, upper3 := splitWord(load(&group[3]))
-		for k, weight := range weights {
-			words, factor := encodingsAsWords(streams[k*streamSize+i*Size:]), broadcast(weight)
-			add := func(lowerSum, upperSum vector, index int) (vector, vector) {
-				lower, upper := splitWord(load(&words[index]))
-				return lowerSum.Add(lower.Mul(factor)), upperSum.Add(upper.Mul(factor))
-			}
-			lower0, upper0 = add(lower0, upper0, 0)
-			lower1, upper1 = add(lower1, upper1, 1)
-			lower2, upper2 = add(lower2, upper2, 2)
-			lower3, upper3 = add(lower3, upper3, 3)
+// setWeightedSums sets l to addends plus the weighted elements at the start of each stream, plus a multiple of q.
+// The products are signed, so each limb is lowered by 2^31 first, for which offset compensates. The sums are below 2^40 in magnitude.
+func (l *columns) setWeightedSums(addends *[laneCount]vector, weights []int64, streams []byte, streamSize int) {
+	var lower0, upper0, lower1, upper1, lower2, upper2, lower3, upper3, offset archsimd.Int64x4
+	signBits := archsimd.BroadcastInt32x8(-1 << 31)
+	for k, e, weight := 0, addends, int64(1); ; k++ {
+		factor := archsimd.BroadcastInt64x4(weight)
+		addElement := func(lower, upper archsimd.Int64x4, element vector) (_, _ archsimd.Int64x4) {
+			limbs := element.AsInt32x8().Xor(signBits)
+			return lower.Add(limbs.MulWidenEven(factor.AsInt32x8())), upper.Add(limbs.PermuteScalarsGrouped(1, 1, 3, 3).MulWidenEven(factor.AsInt32x8()))
 		}
-		l0, l2, l4, l6 := transposeGroup(lower0, lower1, lower2, lower3)
-		l1, l3, l5, l7 := transposeGroup(upper0, upper1, upper2, upper3)
-		storeReduced(group, l0, l1, l2, l3, l4, l5, l6, l7)
+		lower0, upper0 = addElement(lower0, upper0, e[0])
+		lower1, upper1 = addElement(lower1, upper1, e[1])
+		lower2, upper2 = addElement(lower2, upper2, e[2])
+		lower3, upper3 = addElement(lower3, upper3, e[3])
+		if offset = offset.Add(factor.ShiftAllLeft(31)); k == len(weights) {
+			break
+		}
+		e, weight = (*[laneCount]vector)(unsafe.Pointer((*[laneCount * Size]byte)(streams[k*streamSize:]))), weights[k]
+	}
+	l[0], l[2], l[4], l[6] = transposeWords(lower0.ToBits(), lower2.ToBits(), lower1.ToBits(), lower3.ToBits())
+	l[1], l[3], l[5], l[7] = transposeWords(upper0.ToBits(), upper2.ToBits(), upper1.ToBits(), upper3.ToBits())
+	for i := range l {
+		l[i] = l[i].Add(offset.ToBits()).Add(load(&constants.bias[i]))
+	}
+}
+
+func sumMultiplesAVX2(sums []Element, weights []int64, streams []byte, streamSize int) {
+	var g groupColumns
+	for first := 0; first < len(sums); first += GroupSize {
+		for part := range g {
+			i := first + part*laneCount
+			g[part].setWeightedSums(asVectors(sums[i:]), weights, streams[i*Size:], streamSize)
+		}
+		g.storeReduced(asBytes(sums[first:]), Size)
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
-func (limbs *shortLimbs) setGroup(group []Element) {
-	w0, w1, w2, w3 := loadGroup(asWords(group))
-	store := func(index int, limb vector) { limb.And(broadcast(1<<shortWidth - 1)).StoreArray(&limbs[index]) }
-	store(0, w0)
-	store(1, shiftUnsigned(w0, 26))
-	store(2, shiftUnsigned(w0, 52).Or(w1.ShiftAllLeft(12)))
-	store(3, shiftUnsigned(w1, 14))
-	store(4, shiftUnsigned(w1, 40).Or(w2.ShiftAllLeft(24)))
-	store(5, shiftUnsigned(w2, 2))
-	store(6, shiftUnsigned(w2, 28))
-	store(7, shiftUnsigned(w2, 54).Or(w3.ShiftAllLeft(10)))
-	store(8, shiftUnsigned(w3, 16))
-	store(9, shiftUnsigned(w3, 42))
+func (limbs *shortLimbs) setElements(e *[laneCount]vector) {
+	mask := archsimd.BroadcastUint64x4(1<<shortWidth - 1)
+	w0, w1, w2, w3 := transposeWords(e[0], e[2], e[1], e[3])
+	limbs[0] = w0.And(mask)
+	limbs[1] = w0.ShiftAllRight(26).And(mask)
+	limbs[2] = w0.ShiftAllRight(52).Or(w1.ShiftAllLeft(12)).And(mask)
+	limbs[3] = w1.ShiftAllRight(14).And(mask)
+	limbs[4] = w1.ShiftAllRight(40).Or(w2.ShiftAllLeft(24)).And(mask)
+	limbs[5] = w2.ShiftAllRight(2).And(mask)
+	limbs[6] = w2.ShiftAllRight(28).And(mask)
+	limbs[7] = w2.ShiftAllRight(54).Or(w3.ShiftAllLeft(10)).And(mask)
+	limbs[8] = w3.ShiftAllRight(16).And(mask)
+	limbs[9] = w3.ShiftAllRight(42)
 }
 
-// vectorCombiner holds, in limbs of 32 bits, the coefficient of each short limb of x and of y, and that of the factor.
-type vectorCombiner [2*len(shortLimbs{}) + 1][8]int64
+// multiples holds, at [i][j] and in every lane, limb i of 32 bits of a coefficient times the weight of short limb j.
+type multiples [len(columns{})]shortLimbs
+
+// vectorCombiner holds the coefficients of x, y and the factors, and scratch memory.
+type vectorCombiner struct {
+	a, b  multiples
+	e     columns
+	limbs shortLimbs
+	sums  groupColumns
+}
 
 func (c *vectorCombiner) setCoefficients(e, a, b Element) {
-	setRow := func(row int, x Element) {
-		for i, word := range [...]uint64{x.l0, x.l1, x.l2, x.l3} {
-			c[row][2*i], c[row][2*i+1] = int64(uint32(word)), int64(word>>32)
-		}
-	}
-	for i := range len(shortLimbs{}) {
-		setRow(i, a)
-		setRow(len(shortLimbs{})+i, b)
+	var limbs [2][len(shortLimbs{})][8]uint32
+	for j := range limbs[0] {
+		limbs[0][j], limbs[1][j] = splitIntoLimbs(a), splitIntoLimbs(b)
 		a, b = a.multiplyByPower(shortWidth), b.multiplyByPower(shortWidth)
 	}
-	setRow(len(c)-1, e)
-}
-
-// combine adds 18 products below 2^58, two below 2^54 and one below 2^40, which is less than 1.14 * 2^62.
-func (c *vectorCombiner) combine(output []byte, factors []uint8, x, y, z []Element) {
-	var limbs [len(c)][GroupSize]int64
-	for i := 0; i < len(factors); i += GroupSize {
-		(*shortLimbs)(limbs[:]).setGroup(x[i:])
-		(*shortLimbs)(limbs[len(shortLimbs{}):]).setGroup(y[i:])
-		loadFactors(factors[i:]).StoreArray(&limbs[len(c)-1])
-		negate := func(lower, upper vector) (vector, vector) { return lower.Neg(), upper.Neg() }
-		w0, w1, w2, w3 := loadGroup(asWords(z[i:]))
-		l0, l1 := negate(splitWord(w0))
-		l2, l3 := negate(splitWord(w1))
-		l4, l5 := negate(splitWord(w2))
-		l6, l7 := negate(splitWord(w3))
-		for row := range c {
-			limb := load(&limbs[row])
-			add := func(sum vector, index int) vector { return sum.Add(limb.Mul(broadcast(c[row][index]))) }
-			l0, l1, l2, l3, l4, l5, l6, l7 = add(l0, 0), add(l1, 1), add(l2, 2), add(l3, 3), add(l4, 4), add(l5, 5), add(l6, 6), add(l7, 7)
+	for i, limb := range splitIntoLimbs(e) {
+		c.e[i] = archsimd.BroadcastUint32x8(limb).AsUint64x4()
+		for j := range limbs[0] {
+			c.a[i][j], c.b[i][j] = archsimd.BroadcastUint32x8(limbs[0][j][i]).AsUint64x4(), archsimd.BroadcastUint32x8(limbs[1][j][i]).AsUint64x4()
 		}
-		storeReduced(encodingsAsWords(output[i*Size:]), l0, l1, l2, l3, l4, l5, l6, l7)
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
-// sumProductsAVX512 adds at most 10 * MaxProductCount products below 2^52 to a column, which is less than 2^63.
-func sumProductsAVX512(a, b []Element) Element {
+// setMultiples sets l to e*factors - z plus a multiple of q.
+func (l *columns) setMultiples(e *columns, factors vector, z *[laneCount]vector) {
+	k, mask := constants, archsimd.BroadcastUint64x4(1<<32-1)
+	w0, w1, w2, w3 := transposeWords(z[0], z[2], z[1], z[3])
+	setWord := func(i int, word vector) {
+		l[i] = multiplyLimbs(factors, e[i]).Add(load(&k.bias[i])).Sub(word.And(mask))
+		l[i+1] = multiplyLimbs(factors, e[i+1]).Add(load(&k.bias[i+1])).Sub(word.ShiftAllRight(32))
+	}
+	setWord(0, w0)
+	setWord(2, w1)
+	setWord(4, w2)
+	setWord(6, w3)
+}
+
+// addMultiples keeps x in registers.
+func (l *columns) addMultiples(coefficient *multiples, x *shortLimbs) {
+	x0, x1, x2, x3, x4, x5, x6, x7, x8, x9 := x[0], x[1], x[2], x[3], x[4], x[5], x[6], x[7], x[8], x[9]
+	for i, rows := 0, coefficient[:]; len(rows) > 0; i, rows = i+1, rows[1:] {
+		m := &rows[0]
+		even := multiplyLimbs(x0, m[0]).Add(multiplyLimbs(x2, m[2])).Add(multiplyLimbs(x4, m[4])).Add(multiplyLimbs(x6, m[6])).Add(multiplyLimbs(x8, m[8]))
+		odd := multiplyLimbs(x1, m[1]).Add(multiplyLimbs(x3, m[3])).Add(multiplyLimbs(x5, m[5])).Add(multiplyLimbs(x7, m[7])).Add(multiplyLimbs(x9, m[9]))
+		l[i] = l[i].Add(even).Add(odd)
+	}
+}
+
+// combine adds the bias, 18 products below 2^58, two below 2^54 and one below 2^40, which is less than 0.32 * 2^64.
+func (c *vectorCombiner) combine(output []byte, factors []uint8, x, y, z []Element) {
+	for first := 0; first < len(factors); first += GroupSize {
+		for part := range c.sums {
+			i, sums := first+part*laneCount, &c.sums[part]
+			sums.setMultiples(&c.e, loadFactors(factors[i:]), asVectors(z[i:]))
+			c.limbs.setElements(asVectors(x[i:]))
+			sums.addMultiples(&c.a, &c.limbs)
+			c.limbs.setElements(asVectors(y[i:]))
+			sums.addMultiples(&c.b, &c.limbs)
+		}
+		c.sums.storeReduced(output[first*Size:], Size)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+// addProducts adds x times 5 limbs to sums, which are columns of shortWidth bits. Register si holds the pending part of column j + i.
+func addProducts(sums *[len(shortLimbs{}) + 4]vector, x *shortLimbs, y *[5]vector) {
+	y0, y1, y2, y3, y4 := y[0].AsUint32x8(), y[1].AsUint32x8(), y[2].AsUint32x8(), y[3].AsUint32x8(), y[4].AsUint32x8()
+	s0, s1, s2, s3 := sums[0], sums[1], sums[2], sums[3]
+	addRow := func(j int) {
+		limb := x[j].AsUint32x8()
+		sums[j] = s0.Add(limb.MulWidenEven(y0))
+		s0, s1, s2, s3 = s1.Add(limb.MulWidenEven(y1)), s2.Add(limb.MulWidenEven(y2)), s3.Add(limb.MulWidenEven(y3)), sums[j+4].Add(limb.MulWidenEven(y4))
+	}
+	addRow(0)
+	addRow(1)
+	addRow(2)
+	addRow(3)
+	addRow(4)
+	addRow(5)
+	addRow(6)
+	addRow(7)
+	addRow(8)
+	addRow(9)
+	sums[10], sums[11], sums[12], sums[13] = s0, s1, s2, s3
+}
+
+// sumProductsAVX2 adds at most 10 * MaxProductCount products below 2^52 to a column, which is less than 2^63.
+func sumProductsAVX2(a, b []Element) Element {
 	var x, y shortLimbs
 	// The last column takes only carries.
-	var columns [2*len(x) + 1][GroupSize]int64
-	addToColumn := func(index int, sum vector) { load(&columns[index]).Add(sum).StoreArray(&columns[index]) }
-	for i := 0; i < len(a); i += GroupSize {
-		x.setGroup(a[i:])
-		y.setGroup(b[i:])
-		y0, y1, y2, y3, y4, y5, y6, y7, y8, y9 := load(&y[0]), load(&y[1]), load(&y[2]), load(&y[3]), load(&y[4]), load(&y[5]), load(&y[6]), load(&y[7]), load(&y[8]), load(&y[9])
-		// si is the pending part of column j + i.
-		var s0, s1, s2, s3, s4, s5, s6, s7, s8 vector
-		for j := range x {
-			limb := load(&x[j])
-			add := func(sum, factor vector) vector { return sum.Add(limb.Mul(factor)) }
-			addToColumn(j, add(s0, y0))
-			s0, s1, s2, s3, s4, s5, s6, s7, s8 = add(s1, y1), add(s2, y2), add(s3, y3), add(s4, y4), add(s5, y5), add(s6, y6), add(s7, y7), add(s8, y8), limb.Mul(y9)
-		}
-		for j := len(x); j < 2*len(x)-1; j++ {
-			addToColumn(j, s0)
-			s0, s1, s2, s3, s4, s5, s6, s7 = s1, s2, s3, s4, s5, s6, s7, s8
-		}
+	var sums [2*len(x) + 1][laneCount]uint64
+	for i := 0; i < len(a); i += laneCount {
+		x.setElements(asVectors(a[i:]))
+		y.setElements(asVectors(b[i:]))
+		addProducts((*[len(x) + 4]vector)(unsafe.Pointer(&sums[0])), &x, (*[5]vector)(y[:]))
+		addProducts((*[len(x) + 4]vector)(unsafe.Pointer(&sums[5])), &x, (*[5]vector)(y[5:]))
 	}
 	archsimd.ClearAVXUpperBits()
 	var words [9]uint64
 	var carry uint64
-	for j := range uint(len(columns)) {
-		for _, sum := range &columns[j] {
-			carry += uint64(sum)
-		}
+	for j := range uint(len(sums)) {
+		carry += sums[j][0] + sums[j][1] + sums[j][2] + sums[j][3]
 		limb, firstBit := carry%(1<<shortWidth), j*shortWidth
 		words[firstBit/64] |= limb << (firstBit % 64)
 		words[(firstBit+shortWidth)/64] |= limb >> (64 - firstBit%64)

@@ -123,21 +123,61 @@ func TestCombineMatchesBigIntegers(t *testing.T) {
 func TestMultiplySubtractMatchesBigIntegers(t *testing.T) {
 	runOnEachPath(t, 6400, func(random *rand.Rand, round int) {
 		elements, factors := drawElements(random, round, 2*GroupSize)
+		stride := Size + round%3*Size + round%5
+		encodings, differences := make([]byte, (GroupSize-1)*stride+Size), make([]byte, (GroupSize-1)*stride+Size)
 		var halves [2]blocks.Sums
-		var expected [GroupSize]*big.Int
+		var subtrahends [GroupSize]*big.Int
 		for lane, low := range elements[GroupSize:] {
-			expected[lane] = multiplyBySmall(elements[lane], int64(factors[lane]))
-			expected[lane].Sub(expected[lane], convertToInteger(low))
+			elements[lane].Store(encodings[lane*stride:])
+			subtrahends[lane] = convertToInteger(low)
 			for i, word := range []uint64{low.l0, low.l1, low.l2, low.l3} {
 				high := []int64{-127, -1, 0, 0, 127, random.Int64N(255) - 127}[random.IntN(6)]
-				halves[i/2].Low[2*lane+i%2], halves[i/2].High[2*lane+i%2] = word, uint64(high)
-				expected[lane].Sub(expected[lane], new(big.Int).Lsh(big.NewInt(high), uint(64*i+64)))
+				estimateError := uint64([]int64{0, 1<<25 - 1, 1 - 1<<25, random.Int64N(1 << 25)}[random.IntN(4)])
+				upper := uint64(high)<<32 + word>>32 + estimateError
+				halves[i/2].Lower[2*lane+i%2], halves[i/2].Upper[2*lane+i%2] = word-upper<<32, upper
+				subtrahends[lane].Add(subtrahends[lane], new(big.Int).Lsh(big.NewInt(high), uint(64*i+64)))
 			}
 		}
 		var output [GroupSize]Element
-		MultiplySubtract(&output, (*[GroupSize]Element)(elements), (*[GroupSize]uint8)(factors), &halves)
-		for lane := range output {
-			requireCongruent(t, expected[lane], output[lane])
+		MultiplySubtract(&output, encodings, uint32(stride), (*[GroupSize]uint8)(factors), &halves)
+		EncodeDifferences(differences, uint32(stride), encodings, &halves)
+		for lane, subtrahend := range subtrahends {
+			product := multiplyBySmall(elements[lane], int64(factors[lane]))
+			requireCongruent(t, product.Sub(product, subtrahend), output[lane])
+			requireCongruent(t, new(big.Int).Sub(convertToInteger(elements[0]), subtrahend), Load(differences[lane*stride:]))
+			Element{}.Store(differences[lane*stride:])
+		}
+		require.Equal(t, make([]byte, len(differences)), differences, "bytes between the elements")
+	})
+}
+
+// The results are next to a multiple of q, where the quotient depends on every carry.
+func TestReductionIsExactNextToMultiplesOfTheOrder(t *testing.T) {
+	runOnEachPath(t, 256, func(random *rand.Rand, round int) {
+		var encodings [GroupSize * Size]byte
+		var expected, output [GroupSize]Element
+		factor := uint8(max(round, 1))
+		inverse := new(big.Int).ModInverse(big.NewInt(int64(factor)), order)
+		for lane := range expected {
+			expected[lane] = Element{l0: uint64(lane)}.Subtract(Element{l0: GroupSize / 2})
+			encoding := new(big.Int).Mod(new(big.Int).Mul(convertToInteger(expected[lane]), inverse), order).FillBytes(encodings[lane*Size:][:Size])
+			slices.Reverse(encoding)
+		}
+		factors := slices.Repeat([]uint8{factor}, GroupSize)
+		MultiplySubtract(&output, encodings[:], Size, (*[GroupSize]uint8)(factors), &[2]blocks.Sums{})
+		require.Equal(t, expected, output)
+
+		elements, _ := drawElements(random, round, 2*GroupSize+3)
+		x, y, coefficients := elements[:GroupSize], elements[GroupSize:], elements[2*GroupSize:]
+		var z [GroupSize]Element
+		for i := range z {
+			z[i] = coefficients[0].MultiplyAdd(factor, Element{}).Subtract(coefficients[1].Multiply(x[i])).Subtract(coefficients[2].Multiply(y[i])).Subtract(expected[i])
+		}
+		var combiner Combiner
+		combiner.SetCoefficients(coefficients[0], coefficients[1], coefficients[2])
+		combiner.Combine(encodings[:], factors, x, y, z[:])
+		for i := range expected {
+			require.Equal(t, expected[i], Load(encodings[i*Size:]))
 		}
 	})
 }

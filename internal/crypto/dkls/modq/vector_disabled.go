@@ -14,8 +14,9 @@ const noVectorCode = "modq: this build has no vector implementation"
 
 func (*vectorCombiner) setCoefficients(_, _, _ Element)                { panic(noVectorCode) }
 func (*vectorCombiner) combine(_ []byte, _ []uint8, _, _, _ []Element) { panic(noVectorCode) }
-func sumMultiplesAVX512([]Element, []int64, []byte, int)               { panic(noVectorCode) }
-func sumProductsAVX512(_, _ []Element) Element                         { panic(noVectorCode) }
-func multiplySubtractAVX512(_, _ *[GroupSize]Element, _ *[GroupSize]uint8, _ *[2]blocks.Sums) {
+func asBytes([]Element) []byte                                         { panic(noVectorCode) }
+func sumMultiplesAVX2([]Element, []int64, []byte, int)                 { panic(noVectorCode) }
+func sumProductsAVX2(_, _ []Element) Element                           { panic(noVectorCode) }
+func multiplySubtractAVX2([]byte, uint32, []byte, uint32, *[GroupSize]uint8, *[2]blocks.Sums) {
 	panic(noVectorCode)
 }

@@ -32,14 +32,15 @@ const (
 // batch is what both parties keep of one extension. The sender's row j is the
 // receiver's row j XOR choice_j * delta.
 type batch struct {
+	// columns[i] holds block i of every column, and then block i of the receiver's
+	// choice bits in every lane. Extend finally transposes the former into rows.
+	columns [blocks.ColumnLength][choiceIndex + 1]blocks.Vector
+
 	// Sequence numbers the extensions of a setup from 0.
 	Sequence uint64
 	// Transcript is the hash of the setup messages and of the extension message.
 	Transcript [32]byte
-
-	// columns[i] holds block i of every column, and then block i of the receiver's
-	// choice bits in every lane. Extend finally transposes the former into rows.
-	columns [blocks.ColumnLength][choiceIndex + 1]blocks.Vector
+	_          [blocks.Alignment - 40]byte
 }
 
 // ReceiverBatch is the receiver's result of one extension. Its owner must zero it after use.

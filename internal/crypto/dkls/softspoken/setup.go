@@ -49,13 +49,13 @@ type node = [nodeSize]byte
 
 // party is the state that both roles keep.
 type party struct {
-	// transcript is the hash of the context, of both setup messages and of the leaf
-	// tags. A sender can compute it only after it has fixed delta by opening each tree.
-	transcript [32]byte
 	// seeds holds one seed per leaf.
 	seeds [groupCount][leafCount]blocks.Vector
 	// scratch holds no secret between extensions.
 	scratch [leafCount + 1]blocks.Vector
+	// transcript is the hash of the context, of both setup messages and of the leaf
+	// tags. A sender can compute it only after it has fixed delta by opening each tree.
+	transcript [32]byte
 	// sequence is the number of the next extension.
 	sequence uint64
 	isErased bool
@@ -68,11 +68,11 @@ type Receiver struct{ party }
 // the leaf whose index is that tree's part of delta. It stores leaf x at index
 // x XOR delta, so that no memory access depends on delta; index 0 is zero.
 type Sender struct {
+	// deltaMasks has one block per bit of delta.
+	deltaMasks blocks.Matrix
 	party
 	// Bit b of the part of the tree in lane i of group g is bit 32g + 8b + i of delta.
 	delta blocks.Block
-	// deltaMasks has one block per bit of delta.
-	deltaMasks blocks.Matrix
 }
 
 // PendingSender is a Sender that waits for the setup response.

@@ -3,6 +3,7 @@ package vole
 import (
 	"crypto/rand"
 	"crypto/subtle"
+	"encoding/binary"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/modq"
@@ -43,10 +44,11 @@ func (p *PendingReceiver) Finish(response []byte) (Half, error) {
 	w := receiverWorkspaces.acquireValue()
 	defer receiverWorkspaces.releaseValue(w)
 	w.firstIndex = 1
-	w.setKey(&p.batch.Transcript, p.batch.Sequence, response)
+	var permutation blocks.Permutation
+	w.setKey(&permutation, &p.batch.Transcript, p.batch.Sequence, response)
 	for group := range groupCount {
-		w.rebuildTrees(p.batch, response, group)
-		w.applyCorrections(response, group)
+		w.rebuildTrees(&permutation, p.batch, response, group)
+		w.applyCorrections(&permutation, response, group)
 	}
 	if !w.isConsistent(&p.batch.Transcript, response) {
 		return Half{}, ErrCheckFailed
@@ -79,19 +81,25 @@ func isWellFormed(response []byte) bool {
 	return modq.Load(response[proofOffset:]).IsCanonical()
 }
 
+// spreadBits returns a word whose byte i is bit i of bits.
+func spreadBits(bits byte) uint64 {
+	const ones = 0x0101010101010101
+	return (uint64(bits)*ones&0x8040201008040201 + 0x7f*ones) >> 7 & ones
+}
+
 // rebuildTrees sets the digits of a group, and every leaf but the one that each digit names.
-func (w *workspace) rebuildTrees(batch *softspoken.ReceiverBatch, response []byte, group int) {
+func (w *workspace) rebuildTrees(p *blocks.Permutation, batch *softspoken.ReceiverBatch, response []byte, group int) {
+	var digits uint64
 	for level := range blocks.Depth {
 		choices := batch.GetChoices(getOTIndex(group, level))
 		blocks.SetMask(&w.digitMasks[level], choices)
-		for lane := range blocks.LaneCount {
-			w.digits[group*blocks.LaneCount+lane] |= choices >> lane & 1 << level
-		}
+		digits |= spreadBits(choices) << level
 	}
+	binary.LittleEndian.PutUint64(w.digits[group*blocks.LaneCount:], digits)
 	w.nodes[1] = *batch.GetRows(getOTIndex(group, 0))
 	for level := 1; level < blocks.Depth; level++ {
 		// The message XOR the row is the sum of the upper half, which fixes the sibling of index 0.
-		w.expandLevel(group, level)
+		w.expandLevel(p, group, level)
 		sibling := &w.nodes[1<<level]
 		blocks.Xor(sibling, sibling, &w.levelSum)
 		blocks.Xor(sibling, sibling, getTreeMessage(response, group, level))
@@ -100,14 +108,11 @@ func (w *workspace) rebuildTrees(batch *softspoken.ReceiverBatch, response []byt
 }
 
 // applyCorrections sets values to d*(sum of r_x + correction) - sum of x*r_x, in which r_d cancels.
-func (w *workspace) applyCorrections(response []byte, group int) {
-	w.permuteNodes(len(w.nodes))
+func (w *workspace) applyCorrections(p *blocks.Permutation, response []byte, group int) {
+	w.permuteNodes(p, len(w.nodes))
 	for i := range w.values {
-		w.sumLeaves(group, i)
-		for lane := range w.corrections {
-			w.corrections[lane] = modq.Load(getCorrection(response, group*blocks.LaneCount+lane, i))
-		}
-		w.setValues(group, i)
+		w.sumLeaves(p, group, i)
+		w.setValues(group, i, getCorrection(response, group*blocks.LaneCount, i), rowSize)
 	}
 }
 

@@ -55,25 +55,22 @@ func (w *senderWorkspace) writeCorrections(response []byte) {
 		w.inputs[i] = modq.Load(w.random[i*modq.Size:]).MultiplyAdd(1, modq.Element{})
 	}
 	copy(response, w.random[rowSize:])
-	w.setKey(&w.batch.Transcript, w.batch.Sequence, response)
+	var p blocks.Permutation
+	w.setKey(&p, &w.batch.Transcript, w.batch.Sequence, response)
 	for group := range groupCount {
 		w.nodes[1] = *w.batch.GetRows(getOTIndex(group, 0))
 		blocks.Xor(&w.nodes[0], &w.nodes[1], &w.batch.Delta)
 		for level := 1; level < blocks.Depth; level++ {
-			w.expandLevel(group, level)
+			w.expandLevel(&p, group, level)
 			blocks.Xor(getTreeMessage(response, group, level), &w.levelSum, w.batch.GetRows(getOTIndex(group, level)))
 		}
-		w.permuteNodes(len(w.nodes))
+		w.permuteNodes(&p, len(w.nodes))
 		for i := range w.inputs {
-			w.sumLeaves(group, i)
-			w.setValues(group, i)
-			for lane := range w.corrections {
-				w.corrections[lane] = w.inputs[i]
-			}
-			modq.MultiplySubtract(&w.corrections, &w.corrections, &[blocks.LaneCount]uint8{1, 1, 1, 1, 1, 1, 1, 1}, &w.totals)
-			for lane := range w.corrections {
-				w.corrections[lane].Store(getCorrection(response, group*blocks.LaneCount+lane, i))
-			}
+			w.sumLeaves(&p, group, i)
+			input := w.random[i*modq.Size:]
+			modq.EncodeDifferences(getCorrection(response, group*blocks.LaneCount, i), rowSize, input, &w.totals)
+			// The digits are zero, so any element can replace the corrections.
+			w.setValues(group, i, input, 0)
 		}
 	}
 }

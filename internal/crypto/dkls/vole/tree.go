@@ -12,22 +12,22 @@ import (
 // The receiver stores node x at index x XOR d for its digit d, so that no address
 // depends on d. Its index 0, the node that it lacks, holds a value that cancels.
 type trees struct {
-	permutation blocks.Permutation
-	sequence    uint64
-	// firstIndex is 1 for the receiver, which need not hash the node that it lacks.
-	firstIndex int
 	// digitMasks[l] is the mask of bit l of the receiver's digits. The sender's are zero.
 	digitMasks      [blocks.Depth]blocks.Vector
 	nodes, permuted [blocks.LeafCount]blocks.Vector
 	// levelSum is the XOR of the upper half of the last level.
 	levelSum         blocks.Vector
 	totals, weighted [2]blocks.Sums
+	sequence         uint64
+	// firstIndex is 1 for the receiver, which need not hash the node that it lacks.
+	firstIndex int
+	_          [blocks.Alignment - 16]byte
 }
 
 // setKey selects the hash of one VOLE. The salt keeps a corrupt receiver from choosing or predicting it.
-func (t *trees) setKey(transcript *[32]byte, sequence uint64, response []byte) {
+func (t *trees) setKey(p *blocks.Permutation, transcript *[32]byte, sequence uint64, response []byte) {
 	key := oracle.Hash("vole/key", transcript[:], response[:saltSize])
-	t.permutation.SetKey(blocks.Block(key[:]))
+	p.SetKey(blocks.Block(key[:]))
 	t.sequence = sequence
 }
 
@@ -46,27 +46,26 @@ func getTreeMessage(response []byte, group, level int) *blocks.Vector {
 }
 
 // permuteNodes is the part of the hash of the first nodes that all tweaks share.
-func (t *trees) permuteNodes(count int) {
-	t.permutation.Permute(t.permuted[t.firstIndex:], t.nodes[t.firstIndex:count])
+func (t *trees) permuteNodes(p *blocks.Permutation, count int) {
+	p.Permute(t.permuted[t.firstIndex:], t.nodes[t.firstIndex:count])
 }
 
-func (t *trees) hashNodes(output []blocks.Vector, tweak blocks.Tweak) {
-	t.permutation.Hash(output[t.firstIndex:], t.permuted[t.firstIndex:len(output)], tweak)
+func (t *trees) hashNodes(p *blocks.Permutation, output []blocks.Vector, tweak blocks.Tweak) {
+	p.Hash(output[t.firstIndex:], t.permuted[t.firstIndex:len(output)], tweak)
 }
 
 // expandLevel replaces the 2^level nodes by their children, and sets levelSum.
-func (t *trees) expandLevel(group, level int) {
+func (t *trees) expandLevel(p *blocks.Permutation, group, level int) {
 	lower, upper := t.nodes[:1<<level], t.nodes[1<<level:2<<level]
-	t.permuteNodes(len(lower))
-	t.hashNodes(upper, t.getTweak(group, level))
+	t.permuteNodes(p, len(lower))
+	t.hashNodes(p, upper, t.getTweak(group, level))
 	blocks.SplitNodes(lower, upper, &t.digitMasks[level], &t.levelSum)
 }
 
 // sumLeaves expands each leaf x to element i of its row r_x. It sets totals to the sum of all r_x, and
 // weighted to that of all (x - d)*r_x. The caller has permuted the leaves.
-func (t *trees) sumLeaves(group, i int) {
+func (t *trees) sumLeaves(p *blocks.Permutation, group, i int) {
 	for half := range 2 {
-		t.hashNodes(t.nodes[:], t.getTweak(group, blocks.Depth+2*i+half))
-		blocks.AddLeaves(&t.nodes, &t.digitMasks, &t.totals[half], &t.weighted[half])
+		p.AddHashes(&t.nodes, &t.permuted, t.firstIndex, t.getTweak(group, blocks.Depth+2*i+half), &t.digitMasks, &t.totals[half], &t.weighted[half])
 	}
 }

@@ -123,18 +123,16 @@ func deriveChallenge(transcript *[32]byte, response []byte) (challenge [32]byte,
 type workspace struct {
 	trees
 	// values holds d*a - v for each digit d, if the sender is honest.
-	values digitValues
-	// corrections holds one element of each digit of a group.
-	corrections [blocks.LaneCount]modq.Element
-	mu          [digitCount * modq.Size]byte
-	combiner    modq.Combiner
-	digits      [digitCount]uint8
+	values   digitValues
+	mu       [digitCount * modq.Size]byte
+	combiner modq.Combiner
+	digits   [digitCount]uint8
 }
 
-// setValues sets element i of a group's values to d*correction - weighted, after sumLeaves.
-func (w *workspace) setValues(group, i int) {
+// setValues sets element i of a group's values to d*correction - weighted, after sumLeaves. The corrections are stride bytes apart.
+func (w *workspace) setValues(group, i int, corrections []byte, stride uint32) {
 	first := group * blocks.LaneCount
-	modq.MultiplySubtract((*[blocks.LaneCount]modq.Element)(w.values[i][first:]), &w.corrections, (*[blocks.LaneCount]uint8)(w.digits[first:]), &w.weighted)
+	modq.MultiplySubtract((*[blocks.LaneCount]modq.Element)(w.values[i][first:]), corrections, stride, (*[blocks.LaneCount]uint8)(w.digits[first:]), &w.weighted)
 }
 
 // computeMu returns the digest of d*eta - L(d*a - v), which is L(v), for all digits d.
@@ -146,9 +144,8 @@ func (w *workspace) computeMu(challenge *[32]byte, thetas *[Length]modq.Element,
 
 // gadget is the public vector that combines the digits.
 type gadget struct {
-	elements    [digitCount]modq.Element
-	permutation blocks.Permutation
-	encodings   [digitCount * modq.Size / blocks.VectorSize]blocks.Vector
+	encodings [digitCount * modq.Size / blocks.VectorSize]blocks.Vector
+	elements  [digitCount]modq.Element
 }
 
 var gadgets = sync.Pool{New: func() any { return new(gadget) }}
@@ -162,8 +159,9 @@ func (g *gadget) expandSeed(seed *Seed) {
 		binary.LittleEndian.PutUint64(block[:], low^uint64(i))
 		binary.LittleEndian.PutUint64(block[8:], high)
 	}
-	g.permutation.SetKey(blocks.Block(seed[:]))
-	g.permutation.Permute(g.encodings[:], g.encodings[:])
+	var permutation blocks.Permutation
+	permutation.SetKey(blocks.Block(seed[:]))
+	permutation.Permute(g.encodings[:], g.encodings[:])
 	for j := range g.elements {
 		g.elements[j] = modq.Load(encodings[j*modq.Size:])
 	}
