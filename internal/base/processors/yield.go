@@ -49,8 +49,9 @@ func YieldToForeground() {
 	if !isYieldEnabled.Load() {
 		return
 	}
-	startUptime := time.Since(startTime)
-	if startUptime < time.Duration(nextYieldUptime.Load()) || hasIdleProcessor() {
+	// Only one caller takes a turn. Of two processors that poll at once, one finds nothing, and its thread sleeps.
+	startUptime, dueUptime := time.Since(startTime), nextYieldUptime.Load()
+	if int64(startUptime) < dueUptime || !nextYieldUptime.CompareAndSwap(dueUptime, int64(startUptime+yieldInterval)) || hasIdleProcessor() {
 		return
 	}
 	waitForNetworkPoll()
