@@ -55,7 +55,7 @@ type properties struct {
 type InstructionSet struct {
 	Name               string
 	Ed25519, Secp256k1 *Curve
-	// PackedProductCost is the number of scalar multiplications of packed points that take as long as one of a Point.
+	// PackedProductCost is the number of multiplications of a packed point by a scalar that take as long as one of a Point.
 	PackedProductCost int
 }
 
@@ -188,7 +188,7 @@ func (c *Curve) RotateLanes(r, p *Point, distance int) {
 	}
 }
 
-// A function with vectors of 512 bits may spill or clear them before any branch, so it runs only with AVX-512.
+// The functions with vectors of 512 bits are not inlined, so that the compiler cannot move their instructions into code for AVX2.
 //
 //go:noinline
 func (c *Curve) rotateWideLanes(r, p *Point, distance int) {

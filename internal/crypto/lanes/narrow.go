@@ -35,7 +35,9 @@ type Scratch struct {
 	_ [Count]int32
 }
 
-// EraseScratch zeroes what the formulas of c have written.
+// EraseScratch zeroes what the formulas of c have written. It is not inlined, so that the compiler keeps the stores.
+//
+//go:noinline
 func (c *Curve) EraseScratch(scratch *Scratch) {
 	if c.isNarrow {
 		*scratch = Scratch{}
@@ -53,7 +55,10 @@ func getHalf(e *narrowElement, half int) *halfElement {
 
 func getPosition(lane int) int { return lane&3<<1 | lane>>2&1 }
 
-var lanesByPosition = [Count]int32{0, 4, 1, 5, 2, 6, 3, 7}
+var (
+	lanesByPosition = [Count]int32{0, 4, 1, 5, 2, 6, 3, 7}
+	positionsByLane = [Count]uint32{0, 2, 4, 6, 1, 3, 5, 7}
+)
 
 // halfOffsets removes the bias of a product of 4 lanes, whose limbs are too large by half of the radix, from all positions.
 // A product of 8 lanes first writes its odd half one position further, and the even half then takes that as its offsets.
@@ -75,11 +80,8 @@ func loadNarrowLanes(lanes *[Count]int64) archsimd.Int32x8 {
 }
 
 func (c *Curve) rotateNarrowLanes(r, p *Point, distance int) {
-	var positions [Count]uint32
-	for lane := range Count {
-		positions[getPosition(lane)] = uint32(getPosition(lane + distance))
-	}
-	sources := archsimd.LoadUint32x8Array(&positions)
+	lanes := archsimd.LoadInt32x8Array(&lanesByPosition).Add(archsimd.BroadcastInt32x8(int32(distance)))
+	sources := archsimd.LoadUint32x8Array(&positionsByLane).Permute(lanes.ToBits())
 	for i := range c.CoordinateCount {
 		for j := range narrowLimbCount {
 			archsimd.LoadInt32x8Array(&p[i].asNarrow()[j]).Permute(sources).StoreArray(&r[i].asNarrow()[j])
@@ -89,7 +91,7 @@ func (c *Curve) rotateNarrowLanes(r, p *Point, distance int) {
 
 func packNarrowLane(r *Element, p *Point, lane int) {
 	for j := range narrowLimbCount {
-		// The positions get x, x, y, y, z, z, z and z.
+		// The positions 0, 2 and 4 are the first 3 lanes.
 		x := archsimd.BroadcastInt32x4(p[0].asNarrow()[j][getPosition(lane)])
 		y := archsimd.BroadcastInt32x4(p[1].asNarrow()[j][getPosition(lane)])
 		z := archsimd.BroadcastInt32x8(p[2].asNarrow()[j][getPosition(lane)])

@@ -22,7 +22,7 @@ type layout struct {
 
 // representation has the operations that differ between the instruction sets.
 type representation interface {
-	loadLimb(name string, index int) *value
+	loadLimbs(name string) element
 	storeLimbs(name string, a element)
 	// loadLanes returns a constant, whose magnitude is at most bound.
 	loadLanes(lanes [laneCount]int64, bound float64) *value
@@ -81,7 +81,7 @@ func (p *program) load(name string) element {
 	if p.hasStored {
 		panic(name + " is loaded after a store")
 	}
-	return p.mapLimbs(func(i int) *value { return p.loadLimb(name, i) })
+	return p.loadLimbs(name)
 }
 
 // loadCoordinates returns the first count coordinates of a point.

@@ -20,6 +20,25 @@ func TestGeneratedFilesAreCurrent(t *testing.T) {
 	}
 }
 
+func TestUnsafeNarrowFormulasAreRefused(t *testing.T) {
+	for name, record := range map[string]func(p *program, a element){
+		"a factor of 2^12":     func(p *program, a element) { p.scale(a, 1<<12) },
+		"a product of 2 limbs": func(p *program, a element) { p.multiplyLimbs(a[0], a[1]) },
+		"uncarried factors": func(p *program, a element) {
+			p.reduceProducts(laneCount, []product{{p.add(a, p.scale(a, 3)), p.add(a, p.scale(a, 3))}})
+		},
+		"a sum of 3 products":   func(p *program, a element) { p.sumProducts(product{a, a}, product{a, a}, product{a, a}) },
+		"a copy of a parameter": func(p *program, a element) { p.storeLimbs("r", a) },
+		"a fold that leaves a large limb": func(p *program, _ element) {
+			formatHalfProducts(newNarrowLayout(1<<45), p.tables, "")
+		},
+	} {
+		p := newProgram(secp256k1.layouts[1], &constantTables{})
+		a := p.load("p")
+		require.Panics(t, func() { record(p, a) }, name)
+	}
+}
+
 func TestUnsafeFormulasAreRefused(t *testing.T) {
 	for name, record := range map[string]func(p *program, a element){
 		"a factor of 2^11":     func(p *program, a element) { p.scale(a, 1<<11) },

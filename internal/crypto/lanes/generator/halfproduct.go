@@ -64,7 +64,6 @@ func (p *halfProduct) loadFactor(name string, isKept bool) element {
 
 // computeColumn adds the terms of a column to its addend, modulo 2^64. The sum is exact, because the caller keeps maxTerm.
 func (p *halfProduct) computeColumn(column int, a, b element) *value {
-	// A sum of the terms that are doubled in a square comes first.
 	var sum *value
 	multiply := func(i, j int) *value { return p.emit(unbounded, "%s.MulWidenEven(%s).ToBits()", b[j], a[i]) }
 	isSquare := slices.Equal(a, b)
@@ -133,8 +132,7 @@ func (p *halfProduct) reduceProduct(a, b element) {
 		}
 		high, limb := p.splitWord(sum)
 		carry = p.addMultiple(high, upperLimb, foldHigh)
-		// The empty statement ends the use of this step's values.
-		p.values = append(p.values, &value{operands: []*value{upperCarry, carry}, isStatement: true})
+		p.computeValues(upperCarry, carry)
 		if k < len(firstLimbs) {
 			firstLimbs[k] = p.saveLimb(k, limb)
 		} else {
@@ -142,8 +140,8 @@ func (p *halfProduct) reduceProduct(a, b element) {
 		}
 	}
 	// The last carry is folded into the first limbs. A factor has at most 32 bits.
-	high, low := carry, carry
-	second := p.addMultiple(firstLimbs[1], carry, foldHigh)
+	var high *value
+	low, second := carry, p.addMultiple(firstLimbs[1], carry, foldHigh)
 	if carry.bound >= 0x1p32 {
 		high, low = p.splitWord(carry)
 		second = p.addMultiple(second, high, foldLow)
@@ -155,7 +153,8 @@ func (p *halfProduct) reduceProduct(a, b element) {
 	p.storeLimb(2, p.addLimbs(firstLimbs[2], high))
 }
 
-// formatHalfProducts returns the declarations of a curve's biases and products.
+// formatHalfProducts returns the declarations of a curve's biases and products. The addends of a product are the biases,
+// or the result of addColumns for them. No result may alias an operand.
 func formatHalfProducts(l layout, tables *constantTables, curveName string) string {
 	l.laneLimit = 0x1p64
 	biases := computeBiases(l)

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -11,14 +10,17 @@ import (
 // computes only its sums itself. It calls the functions of halfproduct.go for each product, with the operands in memory.
 type narrowLimbs struct {
 	*program
-	// addresses has each element that is in memory, by its first limb. All limbs of an element come from one operation.
-	addresses map[*value]string
+	// addresses has each element that is in memory.
+	addresses map[narrowKey]string
 	// slotCount is the number of elements that were put in the scratch memory.
-	slotCount  int
+	slotCount int
+	// hasOddHalf says that the one lane of scratch.oddHalf that no product writes has been set.
 	hasOddHalf bool
 	// finalStores follow the last product, so that a kernel's result may alias its operands.
 	finalStores []func()
 }
+
+type narrowKey [narrowLimbCount]*value
 
 const (
 	narrowLimbCount, narrowLimbWidth = 9, 29
@@ -35,24 +37,23 @@ func (l layout) splitFold() (low, high int64) {
 	return l.fold % (1 << l.limbWidth), l.fold >> l.limbWidth
 }
 
-// emitLoad returns a value that is read again at each use, because the compiler would spill it instead.
-func (p *program) emitLoad(bound float64, expression string) *value {
-	v := p.emit(bound, "%s", &value{name: expression, isUsed: true})
-	v.name, v.isUsed = expression, true
-	return v
+// getNarrowName returns an expression that starts with a parameter's letter, for the view of that parameter as narrow limbs.
+func getNarrowName(name string) string { return name[:1] + "32" + name[1:] }
+
+// loadMemory returns the element that the expression name denotes, and address points to.
+func (p *narrowLimbs) loadMemory(name, address string, bound float64) element {
+	a := p.mapLimbs(func(i int) *value {
+		return p.emitLoad(bound, fmt.Sprintf("archsimd.LoadInt32x8Array(&%s[%d])", name, i))
+	})
+	p.addresses[narrowKey(a)] = address
+	return a
 }
 
-// parameterPattern matches the name of a parameter, whose view as narrow limbs has the suffix 32.
-var parameterPattern = regexp.MustCompile(`^[pqr]\b`)
-
-func (p *narrowLimbs) loadLimb(name string, index int) *value {
-	name = parameterPattern.ReplaceAllString(name, "${0}32")
-	limb := p.emitLoad(p.maxStoredLimb, fmt.Sprintf("archsimd.LoadInt32x8Array(&%s[%d])", name, index))
-	// A parameter without an index is a pointer already.
-	if p.addresses[limb] = "&" + name; strings.HasSuffix(name, "32") {
-		p.addresses[limb] = name
+func (p *narrowLimbs) loadLimbs(name string) element {
+	if name = getNarrowName(name); !strings.Contains(name, "[") {
+		return p.loadMemory(name, name, p.maxStoredLimb)
 	}
-	return limb
+	return p.loadMemory(name, "&"+name, p.maxStoredLimb)
 }
 
 func (p *narrowLimbs) emitStores(name string, a element) {
@@ -62,12 +63,12 @@ func (p *narrowLimbs) emitStores(name string, a element) {
 }
 
 func (p *narrowLimbs) storeLimbs(name string, a element) {
-	// An empty statement computes the limbs now, while the parameters are unchanged.
-	p.values = append(p.values, &value{operands: a, isStatement: true})
-	if address := p.addresses[a[0]]; address != "" && !slotPattern.MatchString(address) {
+	// The parameters are still unchanged here.
+	p.computeValues(a...)
+	if address := p.addresses[narrowKey(a)]; address != "" && !slotPattern.MatchString(address) {
 		panic(name + " is a copy of a parameter")
 	}
-	p.finalStores = append(p.finalStores, func() { p.emitStores(parameterPattern.ReplaceAllString(name, "${0}32"), a) })
+	p.finalStores = append(p.finalStores, func() { p.emitStores(getNarrowName(name), a) })
 }
 
 func (p *narrowLimbs) loadLanes(lanes [laneCount]int64, bound float64) *value {
@@ -77,7 +78,8 @@ func (p *narrowLimbs) loadLanes(lanes [laneCount]int64, bound float64) *value {
 // getPosition gives the first 4 lanes the even positions, which one widening multiplication covers.
 func (*narrowLimbs) getPosition(lane int64) int64 { return lane%4*2 + lane/4 }
 
-// carryLimbs takes the limbs modulo 2^32, and estimates. A limb is at least 2^shift times its estimate less maxError, and at most that plus maxError.
+// carryLimbs takes each limb modulo 2^32, and an estimate whose multiple by 2^shift is within maxError of the limb.
+// What remains of a limb after its carry is small, so the residue determines it.
 func (p *narrowLimbs) carryLimbs(residues, estimates element, shift int, maxError float64) element {
 	high := p.mapLimbs(func(i int) *value {
 		rounded := p.addLimbs(estimates[i], p.loadIntegers(halfRadix>>shift))
@@ -137,11 +139,6 @@ func (*narrowLimbs) fitsColumns(products ...product) bool {
 	return bound <= maxTerm
 }
 
-// emitCall records a statement on memory, which is never merged with an equal one.
-func (p *narrowLimbs) emitCall(pattern string, arguments ...any) {
-	p.values = append(p.values, &value{expression: fmt.Sprintf(pattern, arguments...), isStatement: true})
-}
-
 func (p *narrowLimbs) allocateSlot() string {
 	p.slotCount++
 	return fmt.Sprintf("slot%d_", p.slotCount)
@@ -149,21 +146,22 @@ func (p *narrowLimbs) allocateSlot() string {
 
 // getAddress stores a in the scratch memory, unless it is in memory.
 func (p *narrowLimbs) getAddress(a element) string {
-	if p.addresses[a[0]] == "" {
+	if p.addresses[narrowKey(a)] == "" {
 		slot := p.allocateSlot()
 		p.emitStores(slot, a)
-		p.addresses[a[0]] = "&" + slot
+		p.addresses[narrowKey(a)] = "&" + slot
 	}
-	return p.addresses[a[0]]
+	return p.addresses[narrowKey(a)]
 }
 
+// reduceProducts writes CURVE for the name of the curve.
 func (p *narrowLimbs) reduceProducts(usedLaneCount int, products []product) element {
 	if !p.fitsColumns(products...) || len(products) > 2 {
 		panic("the terms of a product exceed maxTerm, or it has over 2 summands")
 	}
 	var operands []string
-	for _, factor := range slices.Concat(products[0][:], products[len(products)-1][:])[:2*len(products)] {
-		operands = append(operands, p.getAddress(factor))
+	for _, factors := range products {
+		operands = append(operands, p.getAddress(factors[0]), p.getAddress(factors[1]))
 	}
 	slot, offsets := p.allocateSlot(), "halfOffsets"
 	emitHalf := func(result string, half int) {
@@ -192,60 +190,7 @@ func (p *narrowLimbs) reduceProducts(usedLaneCount int, products []product) elem
 		offsets = "getHalf(&scratch.oddHalf, 0)"
 	}
 	emitHalf(slot, 0)
-	return p.mapLimbs(func(i int) *value {
-		limb := p.loadLimb(slot, i)
-		limb.bound = maxProductLimb
-		return limb
-	})
-}
-
-// formatStatements computes each value just before the first statement that needs it, so that few are live at once.
-func (p *program) formatStatements() string {
-	var body strings.Builder
-	var visit func(v *value)
-	visit = func(v *value) {
-		if !v.isUsed {
-			v.isUsed = true
-			for _, operand := range v.operands {
-				visit(operand)
-			}
-			if v.expression != "" {
-				body.WriteString(v.format())
-			}
-		}
-	}
-	for _, v := range p.values {
-		if v.isStatement {
-			visit(v)
-		}
-	}
-	return body.String()
-}
-
-var slotPattern = regexp.MustCompile(`slot\d+_`)
-
-// assignSlots maps the slots to the elements of the scratch memory. An element is free after the last line that names its slot.
-func assignSlots(body string) string {
-	lines, lastLines := strings.SplitAfter(body, "\n"), map[string]int{}
-	for number, line := range lines {
-		for _, slot := range slotPattern.FindAllString(line, -1) {
-			lastLines[slot] = number
-		}
-	}
-	var owners []string
-	for number, line := range lines {
-		lines[number] = slotPattern.ReplaceAllStringFunc(line, func(slot string) string {
-			if !slices.Contains(owners, slot) {
-				if free := slices.IndexFunc(owners, func(owner string) bool { return lastLines[owner] < number }); free >= 0 {
-					owners[free] = slot
-				} else {
-					owners = append(owners, slot)
-				}
-			}
-			return fmt.Sprintf("scratch.slots[%d]", slices.Index(owners, slot))
-		})
-	}
-	return strings.Join(lines, "")
+	return p.loadMemory(slot, "&"+slot, maxProductLimb)
 }
 
 func (p *narrowLimbs) formatKernel(parameters, curveName string) string {
@@ -259,7 +204,7 @@ func (p *narrowLimbs) formatKernel(parameters, curveName string) string {
 		if hasType {
 			typeName = ownType
 		}
-		body = fmt.Sprintf("%s32 := (*narrow%s)(unsafe.Pointer(%[1]s))\n", name, typeName) + body
+		body = fmt.Sprintf("%s := (*narrow%s)(unsafe.Pointer(%s))\n", getNarrowName(name), typeName, name) + body
 	}
 	return declareTables(body, curveName)
 }

@@ -49,7 +49,7 @@ type program struct {
 func newProgram(l layout, tables *constantTables) *program {
 	p := &program{layout: l, tables: tables, byExpression: map[string]*value{}, usedLaneCount: laneCount}
 	if p.representation = (wideLimbs{p}); l.limbCount == narrowLimbCount {
-		p.representation = &narrowLimbs{program: p, addresses: map[*value]string{}}
+		p.representation = &narrowLimbs{program: p, addresses: map[narrowKey]string{}}
 	}
 	return p
 }

@@ -16,8 +16,10 @@ const (
 	unitRoundoff = 1.001 * 0x1p-52
 )
 
-func (p wideLimbs) loadLimb(name string, index int) *value {
-	return p.emit(p.maxStoredLimb, fmt.Sprintf("archsimd.LoadInt64x8Array(&%s[%d])", name, index))
+func (p wideLimbs) loadLimbs(name string) element {
+	return p.mapLimbs(func(i int) *value {
+		return p.emit(p.maxStoredLimb, fmt.Sprintf("archsimd.LoadInt64x8Array(&%s[%d])", name, i))
+	})
 }
 
 func (p wideLimbs) storeLimbs(name string, a element) {
