@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/modq"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
@@ -75,6 +76,7 @@ func (p *Party) listChunks(c *chunk) iter.Seq2[int, int] {
 			clear(c.a[:])
 			clear(c.masks[:])
 			clear(c.chi[:])
+			processors.YieldToForeground()
 		}
 		*c = chunk{}
 	}

@@ -16,6 +16,7 @@ import (
 	"crypto/subtle"
 	"errors"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 )
@@ -109,6 +110,7 @@ func Respond(context [32]byte, request []byte) (*[Count][2]Pad, []byte, error) {
 	senderKey, base := new(curve.Point).MultiplyBase(key.SetRandom(curve.Secp256k1)).EncodeSEC1(), hashToPoint(&context)
 	step.Multiply(&key, &base)
 	for instance := range points {
+		processors.YieldToForeground()
 		// Entry d is key * (point - (d+1)*C), which is x*B for the receiver's d.
 		previous := shared[instance*digitCount].Multiply(&key, &points[instance])
 		for digit := range digitCount {
@@ -121,6 +123,7 @@ func Respond(context [32]byte, request []byte) (*[Count][2]Pad, []byte, error) {
 	response := append(make([]byte, 0, ResponseSize), senderKey[:]...)
 	pads := new([Count][2]Pad)
 	for instance := range instanceCount {
+		processors.YieldToForeground()
 		digest := digestInstance(&context, request, &senderKey, instance)
 		for digit := range digitCount {
 			for bit := range digitWidth {
@@ -147,6 +150,7 @@ func (r *Receiver) Finish(response []byte) (*[Count]Pad, error) {
 	defer clear(seeds[:])
 	table := curve.NewFixedBase(&senderKey)
 	for instance := range shared {
+		processors.YieldToForeground()
 		shared[instance].MultiplyFixed(&r.keys[instance], table)
 	}
 	curve.NormalizePoints(shared[:])

@@ -13,6 +13,7 @@ import (
 	"crypto/subtle"
 	"errors"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/baseot"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
@@ -104,6 +105,7 @@ func AcceptSetup(context [32]byte, request []byte) (*Receiver, []byte, error) {
 	tags := make([]byte, 0, treeCount*leafCount*nodeSize)
 	defer clear(tags[:cap(tags)])
 	for tree := range treeCount {
+		processors.YieldToForeground()
 		rand.Read(nodes[0][:])
 		for level := range treeDepth {
 			sums := expandLevel(&context, &nodes, level, 0, 0)
@@ -145,6 +147,7 @@ func (p *PendingSender) Finish(response []byte) (*Sender, error) {
 	tags := make([]byte, 0, treeCount*leafCount*nodeSize)
 	defer clear(tags[:cap(tags)])
 	for tree := range treeCount {
+		processors.YieldToForeground()
 		message := response[baseot.ResponseSize+tree*treeMessageSize:][:treeMessageSize]
 		tags = p.rebuildTree(s, tree, message, p.base.Choices[tree*treeDepth:], pads[tree*treeDepth:], tags)
 	}
