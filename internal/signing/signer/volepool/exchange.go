@@ -174,7 +174,11 @@ func (p *Pool) submitStepLocked(e *exchange, step func() ([]assisted.Message, []
 
 func (p *Pool) applyStepLocked(e *exchange, messages []assisted.Message, halves []vole.Half, isMessage bool) {
 	for _, message := range messages {
-		p.sendMessageLocked(message.To, message.Kind, e.exchangeName, message.Body)
+		if e.source == sourceOT {
+			p.sendFrameLocked(message.To, message.Kind, e.exchangeName, message.Body)
+		} else {
+			p.sendMessageLocked(message.To, message.Kind, e.exchangeName, message.Body)
+		}
 	}
 	setup, _ := e.party.(*otParty)
 	switch isFinished := e.party.IsFinished(); {

@@ -67,16 +67,25 @@ var (
 	messagePrefix = (&wire.Message{Kind: wire.KindPairwise, Scheme: keyid.ECDSA}).Encode()
 )
 
-// sendMessageLocked takes ownership of body.
+// allocateFrame returns room for the prefix and the header, to which a body of bodySize bytes can be appended without a copy.
+func allocateFrame(bodySize int) []byte {
+	return bufferpool.Get(len(messagePrefix) + headerSize + bodySize)[:len(messagePrefix)+headerSize]
+}
+
+func buildFrame(body []byte) []byte { return append(allocateFrame(len(body)), body...) }
+
 func (p *Pool) sendMessageLocked(to seat.Index, kind assisted.Kind, name exchangeName, body []byte) {
+	p.sendFrameLocked(to, kind, name, buildFrame(body))
+}
+
+// sendFrameLocked takes ownership of frame, and writes its prefix and header.
+func (p *Pool) sendFrameLocked(to seat.Index, kind assisted.Kind, name exchangeName, frame []byte) {
 	if p.isClosed {
 		return
 	}
 	h := header{kind, name, p.links[to].ownIncarnation, uint16(p.getOwnReserveSizeLocked())}
 	p.addEffectLocked(func() {
-		message := append(bufferpool.Get(len(messagePrefix) + headerSize + len(body))[:0], messagePrefix...)
-		message = append(wire.AppendFixed(message, &h), body...)
-		if bufferpool.Put(body); !p.host.SendEncoded(to, message) {
+		if wire.AppendFixed(append(frame[:0], messagePrefix...), &h); !p.host.SendEncoded(to, frame) {
 			p.updateState(func() { p.handleSendFailureLocked(to, name) })
 		}
 	})

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
@@ -36,7 +35,7 @@ var (
 	errLength       = errors.New("a message of the OT setup has a wrong length")
 )
 
-// otParty is one member's half of a directed OT setup.
+// otParty is one member's half of a directed OT setup. The Body of each message that it returns is a frame of allocateFrame.
 type otParty struct {
 	context [32]byte
 	peer    seat.Index
@@ -65,11 +64,11 @@ func newOTParty(group [32]byte, name exchangeName, self seat.Index) (*otParty, [
 		return o, nil
 	}
 	o.expected = kindSetupRequest
-	return o, o.buildMessage(kindInvitation, nil)
+	return o, o.buildMessage(kindInvitation, allocateFrame(0))
 }
 
-func (o *otParty) buildMessage(kind assisted.Kind, body []byte) []assisted.Message {
-	return []assisted.Message{{To: o.peer, Kind: kind, Body: body}}
+func (o *otParty) buildMessage(kind assisted.Kind, frame []byte) []assisted.Message {
+	return []assisted.Message{{To: o.peer, Kind: kind, Body: frame}}
 }
 
 // IsFinished implements party.
@@ -119,13 +118,13 @@ func (o *otParty) runStep(kind assisted.Kind, body []byte) (messages []assisted.
 		err = assisted.ErrInvalid
 	case kind == kindInvitation:
 		o.pendingSender, body = softspoken.StartSetup(o.context)
-		o.expected, o.requestEcho, messages = kindSetupResponse, body[:requestEchoSize], o.buildMessage(kindSetupRequest, slices.Clone(body))
+		o.expected, o.requestEcho, messages = kindSetupResponse, body[:requestEchoSize], o.buildMessage(kindSetupRequest, buildFrame(body))
 	case kind == kindSetupRequest:
 		var response []byte
 		// The setup keeps no reference to body.
 		if o.receiver, response, err = softspoken.AcceptSetup(o.context, body); err == nil {
 			o.expected, o.pairKey = kindVOLERequest, o.receiver.DerivePairKey()
-			messages = append(o.buildMessage(kindSetupResponse, slices.Concat(body[:requestEchoSize], response)), o.requestVOLEs(o.deferredCount)...)
+			messages = append(o.buildMessage(kindSetupResponse, append(buildFrame(body[:requestEchoSize]), response...)), o.requestVOLEs(o.deferredCount)...)
 		}
 	case !bytes.HasPrefix(body, o.requestEcho):
 		// The response is to a request that this member sent before a repeated invitation.
@@ -144,7 +143,7 @@ func (o *otParty) requestVOLEs(count int) (messages []assisted.Message) {
 		return nil
 	}
 	for ; count > 0; count -= otBatchSize {
-		body := bufferpool.Get(min(count, otBatchSize) * vole.RequestSize)[:0]
+		body := allocateFrame(min(count, otBatchSize) * vole.RequestSize)
 		for range min(count, otBatchSize) {
 			processors.YieldToForeground()
 			pending, extended, _ := vole.Start(body, o.receiver) // Only an erased receiver fails.
@@ -173,7 +172,7 @@ func (o *otParty) answerRequests(body []byte) ([]assisted.Message, error) {
 	if err := checkElements(body, vole.RequestSize, 2*maxInFlightCount-len(o.responded), o.sender.GetSequence()); err != nil {
 		return nil, err
 	}
-	answer := bufferpool.Get(len(body) / vole.RequestSize * (sequenceSize + vole.ResponseSize))[:0]
+	answer := allocateFrame(len(body) / vole.RequestSize * (sequenceSize + vole.ResponseSize))
 	for request := range slices.Chunk(body, vole.RequestSize) {
 		processors.YieldToForeground()
 		pending, extended, err := vole.Respond(append(answer, request[:sequenceSize]...), o.sender, request)
@@ -186,7 +185,7 @@ func (o *otParty) answerRequests(body []byte) ([]assisted.Message, error) {
 }
 
 func (o *otParty) finishReceiver(body []byte) ([]assisted.Message, []vole.Half, error) {
-	seeds := make([]byte, 0, otBatchSize*(sequenceSize+seedSize))
+	seeds := allocateFrame(otBatchSize * (sequenceSize + seedSize))
 	halves, err := finishVOLEs(o, &o.requested, body, vole.ResponseSize, func(pending *vole.PendingReceiver, response []byte) (vole.Half, error) {
 		half, err := pending.Finish(response)
 		if err == nil {
