@@ -19,10 +19,12 @@ import (
 const (
 	// otBatchSize VOLEs share a message, which saves system calls, wake-ups and cache misses.
 	otBatchSize = 8
-	// R requests the VOLEs that it uses in maxRoundTrip before it waits for a response, within these bounds. The responses
-	// have 15 kB each, and other traffic may wait behind them in the network.
-	minInFlightCount, maxInFlightCount = 3 * otBatchSize, 16 * otBatchSize
+	// R requests the VOLEs that it uses in maxRoundTrip before it waits for a response, within these bounds. The upper one gives 3,100 per
+	// second over a round trip of 66 ms. Its responses and requests have 3.7 MB, which the transport's 4 MiB per connection must hold.
+	minInFlightCount, maxInFlightCount = 3 * otBatchSize, 26 * otBatchSize
 	maxRoundTrip                       = 150 * time.Millisecond
+	// S of every release answers maxRespondedCount requests before it gets their seeds, and each side keeps maxEarlyCount early messages.
+	maxRespondedCount, maxEarlyCount = 32 * otBatchSize, 64
 	// requestEchoSize is the part of a setup request, one random point, that its response repeats.
 	requestEchoSize = 32
 	sequenceSize    = 8
@@ -84,7 +86,7 @@ func (o *otParty) HandleMessage(from seat.Index, kind assisted.Kind, body []byte
 	}
 	messages, halves, err := o.runStep(kind, body)
 	if errors.Is(err, errEarlyMessage) {
-		if len(o.earlyMessages) == maxInFlightCount/2 || len(body) > otBatchSize*(sequenceSize+vole.ResponseSize) {
+		if len(o.earlyMessages) == maxEarlyCount || len(body) > otBatchSize*(sequenceSize+vole.ResponseSize) {
 			return nil, nil, errLostMessage
 		}
 		o.earlyMessages = append(o.earlyMessages, assisted.Message{Kind: kind, Body: slices.Clone(body)})
@@ -169,7 +171,7 @@ func checkElements(body []byte, size, maxCount int, expectedSequence uint64) err
 }
 
 func (o *otParty) answerRequests(body []byte) ([]assisted.Message, error) {
-	if err := checkElements(body, vole.RequestSize, 2*maxInFlightCount-len(o.responded), o.sender.GetSequence()); err != nil {
+	if err := checkElements(body, vole.RequestSize, maxRespondedCount-len(o.responded), o.sender.GetSequence()); err != nil {
 		return nil, err
 	}
 	answer := allocateFrame(len(body) / vole.RequestSize * (sequenceSize + vole.ResponseSize))
