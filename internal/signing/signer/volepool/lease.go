@@ -134,10 +134,14 @@ func (p *Pool) GetLeaseStatus(lease *Lease) LeaseStatus {
 
 // supplyLeasesLocked serves the leases that wait for a peer, oldest first.
 func (p *Pool) supplyLeasesLocked(peer seat.Index) {
+	// A refill visits all leases, so it is not repeated for the generation of the last lease that has found no VOLE.
+	var unsupplied *Lease
 	for _, lease := range p.leases {
 		status := lease.status
-		if lease.isWaitingFor(peer) {
-			p.supplyLeaseLocked(lease, peer)
+		if lease.isWaitingFor(peer) && (unsupplied == nil || unsupplied.MinGeneration != lease.MinGeneration) {
+			if p.supplyLeaseLocked(lease, peer); lease.isWaitingFor(peer) {
+				unsupplied = lease
+			}
 		}
 		if !status.IsRevoked && (lease.named &^ status.Claimed).Has(peer) {
 			p.claimNamedVOLELocked(lease, peer)
