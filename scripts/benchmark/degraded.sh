@@ -3,11 +3,12 @@
 # It prints one line of JSON per phase. It needs ip, unshare and 10 cores: the last 2 are the generator's, and the members share the rest.
 #
 # Usage: degraded.sh PHASE[:RATE]...
-#   saturate:2600  ECDSA alone. Above the capacity, signed_per_s is the saturated rate, if reserve_ratio is near 0 after the warm-up
+#   saturate:2600  ECDSA alone. Above the capacity, signed_per_s is the saturated rate, if the reserve is spent: OT takes about 215 kB per signature
 #   mix:500        half ECDSA and half Ed25519
 #   busy:500       the same, and 600 ECDSA signatures/s on one key
 #   schnorr:500    Ed25519 and BIP-340
-#   profile:2600   saturate, while perf records the members into the file PROFILE_PATH
+#   profile:2600   saturate, while perf records the members into the file PROFILE_PATH. For the kernel's samples, run it as root:
+#                  IS_ISOLATED=1 unshare --net --mount --pid --fork --kill-child --mount-proc degraded.sh profile
 #   idle:SECONDS   no load
 #
 # Variables, with their defaults below and in pinned.sh:
@@ -32,7 +33,7 @@ sample_members() {
 
 # measure_load takes the phase's name and its rate. Further arguments go to dilmun bench.
 measure_load() {
-  local start_at=$((EPOCHSECONDS + 2 + WARMUP_S + CLIENT_COUNT / 200)) generator_pid first last
+  local start_at=$((EPOCHSECONDS + 3 + WARMUP_S + CLIENT_COUNT / 200)) generator_pid first last
   # shellcheck disable=SC2086
   GOGC=off GOMEMLIMIT=2GiB taskset -c "$client_cores" "$BENCH" bench --json --key-file "$keys" --clients "$CLIENT_COUNT" --seed "$RANDOM" \
     --rate "$2" --start-at "$start_at" --warmup "${WARMUP_S}s" --duration "${DURATION_S}s" $BENCH_FLAGS "${@:3}" >"$work_directory/summary.json" &
