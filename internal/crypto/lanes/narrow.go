@@ -28,9 +28,9 @@ type (
 
 // Scratch holds a formula's intermediate values, which are as secret as its operands. Allocate it on the heap.
 type Scratch struct {
-	slots   [8]narrowElement
-	oddHalf narrowElement
-	columns columns
+	slots    [8]narrowElement
+	evenHalf narrowElement
+	columns  columns
 	// The padding keeps the next field of a struct aligned to 64 bytes.
 	_ [Count]int32
 }
@@ -60,10 +60,9 @@ var (
 	positionsByLane = [Count]uint32{0, 2, 4, 6, 1, 3, 5, 7}
 )
 
-// halfOffsets removes the bias of a product of 4 lanes, whose limbs are too large by half of the radix, from all positions.
-// A product of 8 lanes first writes its odd half one position further, and the even half then takes that as its offsets.
-var halfOffsets = func() *halfElement {
-	offsets := &copyToHeap([2]halfElement{})[0] // The heap aligns an object of this size.
+// halfOffsets removes the bias of a product's limbs, which is half of the radix.
+var halfOffsets = func() *narrowElement {
+	offsets := &copyToHeap([2]narrowElement{})[0] // The heap aligns an object of this size.
 	for i := range offsets {
 		for j := range Count {
 			offsets[i][j] = -1 << (narrowLimbWidth - 1)

@@ -5,11 +5,13 @@ import (
 	"math/big"
 	"math/bits"
 	"slices"
+	"strings"
 )
 
 // This file emits the field products for AVX2, which multiplies the 4 even lanes of a vector into 64 bits each.
 // It has no arithmetic shift of that width, so each column starts from a bias that makes it positive.
-// The biases add up to halfRadix in each limb of the result, modulo the prime. The parameter offsets subtracts that, and brings the odd lanes.
+// The biases add up to halfRadix in each limb of the result, modulo the prime. The parameter offsets subtracts that:
+// it is halfOffsets for the even half, and the even half's result for the odd one.
 
 const (
 	columnCount = 2*narrowLimbCount - 1
@@ -19,10 +21,14 @@ const (
 	maxProductLimb = halfRadix + 1<<21
 )
 
+var halfNames = [...]string{"Even", "Odd"}
+
 // halfProduct records unsigned arithmetic on 4 lanes of 64 bits.
 type halfProduct struct {
 	*program
 	biases [columnCount]uint64
+	// isOdd moves the result to the odd positions.
+	isOdd bool
 }
 
 // getMaxColumn bounds the magnitude of a column without its bias.
@@ -110,6 +116,9 @@ func (p *halfProduct) storeLimb(index int, limb *value) {
 	if limb.bound > halfRadix+maxProductLimb {
 		panic(fmt.Sprintf("limb %d of a product can reach %g, expected at most %d", index, limb.bound, halfRadix+maxProductLimb))
 	}
+	if p.isOdd {
+		limb = p.emit(unbounded, "%s.ShiftAllLeft(32)", limb)
+	}
 	p.emitStatement(fmt.Sprintf("%%s.ReshapeToUint32s().BitsToInt32().Add(archsimd.LoadInt32x8Array(&offsets[%d])).StoreArray(&r[%[1]d])", index), limb)
 }
 
@@ -164,12 +173,14 @@ func formatHalfProducts(l layout, tables *constantTables, curveName string) stri
 	}
 	source += "})\n"
 	addFunction := func(name, parameters string, record func(p *halfProduct, b element)) {
-		p := &halfProduct{newProgram(l, tables), biases}
+		p := &halfProduct{newProgram(l, tables), biases, strings.HasSuffix(name, halfNames[1])}
 		record(p, p.loadFactor("b", true))
 		source += fmt.Sprintf("\nfunc %s%s(%s *halfElement, addends *columns) {\n%s}\n", name, curveName, parameters, declareTables(p.formatStatements(), curveName))
 	}
-	addFunction("multiplyHalf", "r, offsets, a, b", func(p *halfProduct, b element) { p.reduceProduct(p.loadFactor("a", false), b) })
-	addFunction("squareHalf", "r, offsets, b", func(p *halfProduct, b element) { p.reduceProduct(b, b) })
+	for _, half := range halfNames {
+		addFunction("multiply"+half, "r, offsets *narrowElement, a, b", func(p *halfProduct, b element) { p.reduceProduct(p.loadFactor("a", false), b) })
+		addFunction("square"+half, "r, offsets *narrowElement, b", func(p *halfProduct, b element) { p.reduceProduct(b, b) })
+	}
 	addFunction("addColumns", "r *columns, a, b", func(p *halfProduct, b element) {
 		for k := range columnCount {
 			p.emitStatement(fmt.Sprintf("%%s.StoreArray(&r[%d])", k), p.computeColumn(k, p.loadFactor("a", false), b))

@@ -14,8 +14,6 @@ type narrowLimbs struct {
 	addresses map[narrowKey]string
 	// slotCount is the number of elements that were put in the scratch memory.
 	slotCount int
-	// hasOddHalf says that the one lane of scratch.oddHalf that no product writes has been set.
-	hasOddHalf bool
 	// finalStores follow the last product, so that a kernel's result may alias its operands.
 	finalStores []func()
 }
@@ -163,33 +161,31 @@ func (p *narrowLimbs) reduceProducts(usedLaneCount int, products []product) elem
 	for _, factors := range products {
 		operands = append(operands, p.getAddress(factors[0]), p.getAddress(factors[1]))
 	}
-	slot, offsets := p.allocateSlot(), "halfOffsets"
-	emitHalf := func(result string, half int) {
+	slot := p.allocateSlot()
+	emitHalf := func(half int, result, offsets string) {
 		getHalves := func(addresses []string) (arguments string) {
 			for _, address := range addresses {
 				arguments += fmt.Sprintf("getHalf(%s, %d), ", address, half)
 			}
 			return arguments
 		}
-		function, factors, addends := "multiplyHalf", operands[:2], "biasesCURVE"
+		function, factors, addends := "multiply", operands[:2], "biasesCURVE"
 		if len(products) == 2 {
 			p.emitCall("addColumnsCURVE(&scratch.columns, %s%s)", getHalves(operands[2:]), addends)
 			addends = "&scratch.columns"
 		}
 		if factors[0] == factors[1] {
-			function, factors = "squareHalf", factors[:1]
+			function, factors = "square", factors[:1]
 		}
-		p.emitCall("%sCURVE(getHalf(&%s, %d), %s, %s%s)", function, result, half, offsets, getHalves(factors), addends)
+		p.emitCall("%s%sCURVE(&%s, %s, %s%s)", function, halfNames[half], result, offsets, getHalves(factors), addends)
 	}
+	// The odd half comes second, because each of its loads spans two of an operand's stores, and waits until those reach the cache.
 	if usedLaneCount > laneCount/2 {
-		if !p.hasOddHalf {
-			p.emitCall("scratch.oddHalf[0][0] = %d", -halfRadix)
-			p.hasOddHalf = true
-		}
-		emitHalf("scratch.oddHalf", 1)
-		offsets = "getHalf(&scratch.oddHalf, 0)"
+		emitHalf(0, "scratch.evenHalf", "halfOffsets")
+		emitHalf(1, slot, "&scratch.evenHalf")
+	} else {
+		emitHalf(0, slot, "halfOffsets")
 	}
-	emitHalf(slot, 0)
 	return p.loadMemory(slot, "&"+slot, maxProductLimb)
 }
 
