@@ -59,6 +59,7 @@ func listSubjects(t *testing.T) map[string]timing.Subject {
 				element := field.Load(encoding[:], false)
 				field.Secp256k1.Invert(&element, &element)
 			},
+			"MultiplyThreeBases": func(secret *curve.Scalar) { curve.MultiplyBases(results[:], fillScalars(secret)[:3]) },
 			"MultiplyBases": func(secret *curve.Scalar) {
 				curve.MultiplyBases(results[:], fillScalars(secret))
 				curve.NormalizePoints(results[:])
