@@ -18,48 +18,34 @@ func storeHalf(v *Vector, index uint, value half) {
 	value.AsUint8x64().StoreArray((*[64]byte)(v[index%2*64:]))
 }
 
-// A tile is a square of 8 by 8 bits in one word. rowsToTiles gathers word c from byte c of each
-// block of a Vector, last block first, as GF2P8AFFINEQB expects. tilesToRows gathers block k from byte k of each word.
-var rowsToTiles, tilesToRows = func() (toTiles, toRows Vector) {
-	for block := range LaneCount {
-		for column := range BlockSize {
-			toTiles[8*column+7-block], toRows[BlockSize*block+column] = byte(BlockSize*block+column), byte(8*column+block)
-		}
+// encryptAVX512 keeps the round keys in registers. The processor overlaps consecutive vectors.
+func (k *roundKeys) encryptAVX512(output, input []Vector, tweak Tweak, lanes *Vector, isHash bool) {
+	var mask half
+	if isHash {
+		mask = mask.Not()
 	}
-	return toTiles, toRows
-}()
-
-func permuteBytes(v, indexes *Vector, index uint) archsimd.Uint8x64 {
-	return loadHalf(v, 0).AsUint8x64().ConcatPermute(loadHalf(v, 1).AsUint8x64(), loadHalf(indexes, index).AsUint8x64())
-}
-
-// transposeAVX512 transposes each tile, as the matrix of a product with the unit vectors, and then the matrix of tiles.
-func transposeAVX512(matrix *Matrix) {
-	unitVectors := archsimd.BroadcastUint64x8(0x8040201008040201).AsUint8x64()
-	for i := range matrix {
-		lower, upper := permuteBytes(&matrix[i], &rowsToTiles, 0), permuteBytes(&matrix[i], &rowsToTiles, 1)
-		storeHalf(&matrix[i], 0, unitVectors.GaloisFieldAffineTransform(lower.AsUint64x8(), 0).AsUint64x8())
-		storeHalf(&matrix[i], 1, unitVectors.GaloisFieldAffineTransform(upper.AsUint64x8(), 0).AsUint64x8())
-	}
-	for i := range matrix {
-		for j := range i {
-			a, b := getWord(&matrix[i], j), getWord(&matrix[j], i)
-			putWord(&matrix[i], j, b)
-			putWord(&matrix[j], i, a)
-		}
-	}
-	for i := range matrix {
-		lower, upper := permuteBytes(&matrix[i], &tilesToRows, 0), permuteBytes(&matrix[i], &tilesToRows, 1)
-		storeHalf(&matrix[i], 0, lower.AsUint64x8())
-		storeHalf(&matrix[i], 1, upper.AsUint64x8())
+	base := archsimd.BroadcastUint64x8(tweak.Sequence).InterleaveLoGrouped(archsimd.BroadcastUint64x8(tweak.getHighWord()))
+	lowerTweaks, upperTweaks := loadHalf(lanes, 0).Xor(base), loadHalf(lanes, 1).Xor(base)
+	keys := (*[roundCount + 1]archsimd.Uint32x16)(unsafe.Pointer(k))
+	k0, k1, k2, k3, k4, k5, k6, k7, k8, k9, k10 := keys[0].AsUint64x8(), keys[1], keys[2], keys[3], keys[4], keys[5], keys[6], keys[7], keys[8], keys[9], keys[10]
+	output = output[:len(input)]
+	for i := range input {
+		lower, upper := loadHalf(&input[i], 0).Xor(lowerTweaks), loadHalf(&input[i], 1).Xor(upperTweaks)
+		a, b := lower.Xor(k0).AsUint8x64().AESEncryptOneRound(k1), upper.Xor(k0).AsUint8x64().AESEncryptOneRound(k1)
+		a, b = a.AESEncryptOneRound(k2).AESEncryptOneRound(k3), b.AESEncryptOneRound(k2).AESEncryptOneRound(k3)
+		a, b = a.AESEncryptOneRound(k4).AESEncryptOneRound(k5), b.AESEncryptOneRound(k4).AESEncryptOneRound(k5)
+		a, b = a.AESEncryptOneRound(k6).AESEncryptOneRound(k7), b.AESEncryptOneRound(k6).AESEncryptOneRound(k7)
+		a, b = a.AESEncryptOneRound(k8).AESEncryptOneRound(k9), b.AESEncryptOneRound(k8).AESEncryptOneRound(k9)
+		storeHalf(&output[i], 0, a.AESEncryptLastRound(k10).AsUint64x8().Xor(lower.And(mask)))
+		storeHalf(&output[i], 1, b.AESEncryptLastRound(k10).AsUint64x8().Xor(upper.And(mask)))
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
-// addLeavesAVX512 computes what partialSums and finishSums do.
+// addLeavesAVX512 computes the same as addLeavesAVX2, with all leaves in registers.
 func addLeavesAVX512(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, weighted *Sums) {
 	for i := range uint(2) {
-		totalLower, totalUpper, lower, upper := addHalves((*[2*LeafCount - 1]half)(unsafe.Pointer(&leaves[0][64*i])),
+		totalLower, totalUpper, lower, upper := addHalves(viewFromQuarter[[2*LeafCount - 1]half](&leaves[0], 2*int(i)),
 			loadHalf(&masks[0], i), loadHalf(&masks[1], i), loadHalf(&masks[2], i), loadHalf(&masks[3], i))
 		totalLower.Store(totals.Lower[8*i:])
 		totalUpper.Store(totals.Upper[8*i:])

@@ -139,6 +139,30 @@ func TestAddHashesMatchesHashAndAddLeaves(t *testing.T) {
 	})
 }
 
+func TestExpandNodesAndXorHashesMatchTheirSteps(t *testing.T) {
+	runAtEachLevel(t, func(t *testing.T, random *rand.Rand) {
+		for trial := range 60 {
+			var p Permutation
+			p.SetKey(*GetBlock(drawVectors(random, 1), 0))
+			tweak, count := Tweak{random.Uint64(), random.Uint32(), random.Uint32()}, 2<<(trial%3)
+			var mask Vector
+			SetMask(&mask, byte(random.Uint32()))
+			// The results are the nodes, their sum, the bit sums and the total.
+			expected, scratch := drawVectors(random, LeafCount+Depth+2), drawVectors(random, LeafCount)
+			actual := slices.Clone(expected)
+			p.ExpandNodes(scratch, actual[:count], actual[count:2*count], 0, tweak, &mask, &actual[LeafCount])
+			p.XorHashes((*Matrix)(scratch), (*Matrix)(actual), tweak, &actual[LeafCount+Depth+1], (*[Depth]Vector)(actual[LeafCount+1:]))
+
+			p.Permute(scratch, expected[:count])
+			p.Hash(expected[count:], scratch[:count], tweak)
+			SplitNodes(expected[:count], expected[count:], &mask, &expected[LeafCount])
+			p.Hash(scratch, expected[:LeafCount], tweak)
+			XorLeaves((*Matrix)(scratch), &expected[LeafCount+Depth+1], (*[Depth]Vector)(expected[LeafCount+1:]))
+			require.Equal(t, expected, actual)
+		}
+	})
+}
+
 func TestSetMaskMatchesItsDefinition(t *testing.T) {
 	runAtEachLevel(t, func(t *testing.T, random *rand.Rand) {
 		for laneBits := range 1 << LaneCount {

@@ -14,7 +14,7 @@ const (
 	// levelAVX2 has logic and integers on 256 bits. It has AES and carry-less products on 128 bits, and levelVAES on 256.
 	levelAVX2
 	levelVAES
-	// levelAVX512 has AES, logic, byte permutations and products of bit matrices on 512 bits.
+	// levelAVX512 has AES and integers on 512 bits.
 	levelAVX512
 )
 
@@ -75,6 +75,28 @@ func (p *Permutation) Hash(output, input []Vector, tweak Tweak) {
 	} else {
 		p.hashPortable(output, input, tweak)
 	}
+}
+
+// ExpandNodes is Permute and Hash of an even number of nodes in lower, followed by SplitNodes. It overwrites scratch.
+// The hashes of the nodes before firstIndex may be replaced by any values.
+func (p *Permutation) ExpandNodes(scratch, lower, upper []Vector, firstIndex int, tweak Tweak, mask, sum *Vector) {
+	if activeLevel == levelVAES {
+		p.expandNodesVAES(lower, upper, tweak, mask, sum)
+		return
+	}
+	p.Permute(scratch[firstIndex:], lower[firstIndex:])
+	p.Hash(upper[firstIndex:], scratch[firstIndex:len(lower)], tweak)
+	SplitNodes(lower, upper, mask, sum)
+}
+
+// XorHashes is Hash of the leaves, followed by XorLeaves. It overwrites scratch.
+func (p *Permutation) XorHashes(scratch, leaves *[LeafCount]Vector, tweak Tweak, total *Vector, bitSums *[Depth]Vector) {
+	if activeLevel == levelVAES {
+		p.xorHashesVAES(leaves, tweak, total, bitSums)
+		return
+	}
+	p.Hash(scratch[:], leaves[:], tweak)
+	XorLeaves(scratch, total, bitSums)
 }
 
 // AddHashes is Hash of the leaves, followed by AddLeaves. It overwrites scratch. The hashes of the leaves before

@@ -144,8 +144,7 @@ func (p *party) expandLeaves(result *batch, sequence uint64, useTotal func(block
 	for group := range p.seeds {
 		for block := range result.columns {
 			tweak := blocks.Tweak{Sequence: sequence, FirstTree: uint32(group * blocks.LaneCount), Purpose: uint32(block)}
-			permutation.Hash(outputs[:], p.seeds[group][:], tweak)
-			blocks.XorLeaves(outputs, total, (*[treeDepth]blocks.Vector)(result.columns[block][group*treeDepth:]))
+			permutation.XorHashes(outputs, &p.seeds[group], tweak, total, (*[treeDepth]blocks.Vector)(result.columns[block][group*treeDepth:]))
 			useTotal(block, group, total)
 		}
 	}

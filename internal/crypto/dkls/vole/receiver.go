@@ -109,7 +109,7 @@ func (w *workspace) rebuildTrees(p *blocks.Permutation, batch *softspoken.Receiv
 
 // applyCorrections sets values to d*(sum of r_x + correction) - sum of x*r_x, in which r_d cancels.
 func (w *workspace) applyCorrections(p *blocks.Permutation, response []byte, group int) {
-	w.permuteNodes(p, len(w.nodes))
+	w.permuteLeaves(p)
 	for i := range w.values {
 		w.sumLeaves(p, group, i)
 		w.setValues(group, i, getCorrection(response, group*blocks.LaneCount, i), rowSize)

@@ -64,7 +64,7 @@ func (w *senderWorkspace) writeCorrections(response []byte) {
 			w.expandLevel(&p, group, level)
 			blocks.Xor(getTreeMessage(response, group, level), &w.levelSum, w.batch.GetRows(getOTIndex(group, level)))
 		}
-		w.permuteNodes(&p, len(w.nodes))
+		w.permuteLeaves(&p)
 		for i := range w.inputs {
 			w.sumLeaves(&p, group, i)
 			input := w.random[i*modq.Size:]

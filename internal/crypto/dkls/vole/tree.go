@@ -11,6 +11,8 @@ import (
 //
 // The receiver stores node x at index x XOR d for its digit d, so that no address
 // depends on d. Its index 0, the node that it lacks, holds a value that cancels.
+//
+// The permutation is not a field, because its pointer would misalign the vectors; see blocks.Alignment.
 type trees struct {
 	// digitMasks[l] is the mask of bit l of the receiver's digits. The sender's are zero.
 	digitMasks      [blocks.Depth]blocks.Vector
@@ -45,21 +47,13 @@ func getTreeMessage(response []byte, group, level int) *blocks.Vector {
 	return (*blocks.Vector)(getGroup(response, group)[(level-1)*blocks.VectorSize:])
 }
 
-// permuteNodes is the part of the hash of the first nodes that all tweaks share.
-func (t *trees) permuteNodes(p *blocks.Permutation, count int) {
-	p.Permute(t.permuted[t.firstIndex:], t.nodes[t.firstIndex:count])
-}
-
-func (t *trees) hashNodes(p *blocks.Permutation, output []blocks.Vector, tweak blocks.Tweak) {
-	p.Hash(output[t.firstIndex:], t.permuted[t.firstIndex:len(output)], tweak)
-}
+// permuteLeaves is the part of the leaves' hash that all tweaks share.
+func (t *trees) permuteLeaves(p *blocks.Permutation) { p.Permute(t.permuted[:], t.nodes[:]) }
 
 // expandLevel replaces the 2^level nodes by their children, and sets levelSum.
 func (t *trees) expandLevel(p *blocks.Permutation, group, level int) {
 	lower, upper := t.nodes[:1<<level], t.nodes[1<<level:2<<level]
-	t.permuteNodes(p, len(lower))
-	t.hashNodes(p, upper, t.getTweak(group, level))
-	blocks.SplitNodes(lower, upper, &t.digitMasks[level], &t.levelSum)
+	p.ExpandNodes(t.permuted[:], lower, upper, t.firstIndex, t.getTweak(group, level), &t.digitMasks[level], &t.levelSum)
 }
 
 // sumLeaves expands each leaf x to element i of its row r_x. It sets totals to the sum of all r_x, and
