@@ -107,15 +107,18 @@ func (p *Permutation) xorHashesVAES(leaves *[LeafCount]Vector, tweak Tweak, tota
 	archsimd.ClearAVXUpperBits()
 }
 
-// addHashesVAES keeps its partial sums in scratch, which is aligned, unlike the stack.
+// addHashesVAES keeps its partial sums in scratch, which is aligned, unlike the stack. It finishes them last,
+// so that no round of AES waits behind their chains.
 func (p *Permutation) addHashesVAES(scratch, leaves *[LeafCount]Vector, tweak Tweak, masks *[Depth]Vector, totals, weighted *Sums) {
-	k, sums := &p.roundKeys, viewFromQuarter[[2]partialSums](&scratch[0], 0)
+	k, sums := &p.roundKeys, viewFromQuarter[[quarterCount][2]partialSums](&scratch[0], 0)
 	first, last := k.getOuterKeys(tweak)
 	for i := range quarterCount {
 		lanes := asStates(&laneIndexes)[i]
-		sums[0].setSums(k.hashEightLeaves(viewFromQuarter[eightLeaves](&leaves[0], i), first.Xor(lanes), last.Xor(lanes)))
-		sums[1].setSums(k.hashEightLeaves(viewFromQuarter[eightLeaves](&leaves[8], i), first.Xor(lanes), last.Xor(lanes)))
-		finishSums(&sums[0], &sums[1], viewFromQuarter[levelQuarters](&masks[0], i), totals.viewFromQuarter(i), weighted.viewFromQuarter(i))
+		sums[i][0].setSums(k.hashEightLeaves(viewFromQuarter[eightLeaves](&leaves[0], i), first.Xor(lanes), last.Xor(lanes)))
+		sums[i][1].setSums(k.hashEightLeaves(viewFromQuarter[eightLeaves](&leaves[8], i), first.Xor(lanes), last.Xor(lanes)))
+	}
+	for i := range quarterCount {
+		finishSums(&sums[i][0], &sums[i][1], viewFromQuarter[levelQuarters](&masks[0], i), totals.viewFromQuarter(i), weighted.viewFromQuarter(i))
 	}
 	archsimd.ClearAVXUpperBits()
 }
