@@ -130,7 +130,7 @@ func prepareTrees(isFixed bool) func() {
 			blocks.SetMask(&masks[level], digitBits[level])
 			blocks.XorMasked(leaves[level:level+1], &leaves[level+1], masks[level:])
 		}
-		blocks.SplitNodes(leaves[:2], leaves[2:4], &masks[0], &leaves[4])
+		permutation.ExpandNodes(scratch[:], leaves[:2], leaves[2:4], 1, blocks.Tweak{}, &masks[0], &leaves[4])
 		permutation.AddHashes(&scratch, &leaves, 1, blocks.Tweak{}, &masks, &totals, &weighted)
 	}
 }

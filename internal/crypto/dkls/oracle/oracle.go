@@ -5,7 +5,6 @@ package oracle
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"sync"
 
 	"lukechampine.com/blake3"
 )
@@ -34,20 +33,9 @@ func Hash(domain string, parts ...[]byte) [32]byte {
 	return digest
 }
 
-// bulkHasher includes its output, which would otherwise be allocated.
-type bulkHasher struct {
-	*blake3.Hasher
-	digest [32]byte
-}
-
-var bulkHashers = sync.Pool{New: func() any { return &bulkHasher{Hasher: blake3.New(32, nil)} }}
-
 // HashBulk returns Hash(domain, context, BLAKE3(data)). On the 15 kB of a VOLE
 // it is twice as fast as SHA-256.
 func HashBulk(domain string, context *[32]byte, data []byte) [32]byte {
-	hasher := bulkHashers.Get().(*bulkHasher)
-	defer bulkHashers.Put(hasher)
-	hasher.Reset()
-	_, _ = hasher.Write(data) // A hash.Hash returns no error.
-	return Hash(domain, context[:], hasher.Sum(hasher.digest[:0]))
+	digest := blake3.Sum256(data)
+	return Hash(domain, context[:], digest[:])
 }
