@@ -26,10 +26,12 @@ The first fix had only the second point, and waited 60 s for an absent log. A se
 
 **Cost.** After a copy, changes resume 3 s later. If both logs of a running node are removed, it rejoins instead of restoring them; if that happens on 4 or more, changes wait for their restart. A directory that is renamed back resumes as before.
 
-A model tester found a further cost, which [stays open](../docs/known-issues.md). A node that has lost one log closes its member, and restores that log about 3 s later. If the other log is removed meanwhile,
-the node waits without a member that could sign. With the removals 1 s apart on 5 nodes, the group signed nothing until their restart; release 82e9f125 resumed by itself. No key was lost.
+**Logs that are removed in sequence.** A model tester found a further cost. A node that has lost one log closes its member, and restores that log about 3 s later. If the other log was removed meanwhile,
+the node waited without a member that could sign. With the removals 1 s apart on 5 nodes, the group signed nothing until their restart; release 82e9f125 resumed by itself. No key was lost.
+Such a node no longer waits for the absent logs, because it now [outlasts a copy over them](bug-copy-overwrites-running-logs.md). With less than 512 MiB free it cannot, and still waits.
+Suspending the member at the first loss would keep it signing, but not one that another error has closed. `TestNodesSignAfterTheirLogsAreRemovedInSequence` failed before.
 
-**What no node can prevent** is a program that opens and overwrites the logs on which it already runs, such as a second copy, or one that continues after the node's restart. That is the loss of its logs.
+**A wrong guess** was that no node can outlast a program that overwrites the logs on which it already runs, such as a second copy. A [later fix](bug-copy-overwrites-running-logs.md) does.
 
 **Tests.** `TestNodesWaitForTheLogsOfAnUnfinishedCopy` and `TestStalledCopyCannotWriteToTheRestoredLogs` failed before. `TestCopyIsFinishedOnceItHasEachLogAndStopsChanging` and `TestRunningNodesWithoutLogsRejoinOrWaitForARestart` cover the rule.
 A stall before the last block of each log did no harm on real processes, even before the fix.

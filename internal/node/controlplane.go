@@ -165,6 +165,9 @@ func (m *storedMember) Shutdown(cause error) {
 			n.files.SetChunkCopy(chunks)
 		}
 	}
+	if cause != nil {
+		n.files.VerifyLogs()
+	}
 	isMissing := cause != nil && n.files.CheckPaths() != nil
 	if isMissing && m.Member != nil && (errors.Is(cause, vfs.ErrUnlinked) || errors.Is(cause, fs.ErrNotExist)) {
 		m.Suspend()

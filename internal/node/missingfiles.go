@@ -43,7 +43,7 @@ func (n *node) resolveMissingFiles() error {
 		if err := n.files.EraseRedundantCopy(loss); err != nil {
 			return err
 		}
-	case n.files.HasFilesAtPaths() && !n.files.AwaitsLog():
+	case n.files.HasFilesAtPaths() && !n.mustAwaitLog():
 		if !n.files.IsCopyFinished(systemClock{}.GetUptime()) {
 			return fmt.Errorf("%w: %w", errMissingFiles, errors.Join(errUnfinishedCopy, cause, n.holdMissingFiles(loss)))
 		}
@@ -69,6 +69,11 @@ func (n *node) resolveMissingFiles() error {
 	n.closeSuspendedMember()
 	n.suspension = nil
 	return nil
+}
+
+// mustAwaitLog is false for a node that has no member to sign with during the wait, if a late copy over its logs would lose nothing.
+func (n *node) mustAwaitLog() bool {
+	return n.files.AwaitsLog() && (n.suspendedMember != nil || !n.files.CanRestoreLogs())
 }
 
 // holdMissingFiles asks the peers for a proof, and keeps a complete rescue copy unless it has one.

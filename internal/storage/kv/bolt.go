@@ -46,6 +46,8 @@ type boltStore struct {
 	path     string
 	// file is the descriptor that database owns and locks.
 	file *os.File
+	// isUnnamed is set for the file of a Shadow.
+	isUnnamed bool
 	// isAbandoned is set by a panic in Begin or Rollback, after which bbolt still holds its mutexes, so that every call would block.
 	isAbandoned atomic.Bool
 	// unlockedSize is the size of the map in the last call of unlockMap.
@@ -77,13 +79,22 @@ func OpenBolt(path string) (Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open log store %s: %w", path, err)
 	}
+	store, err := openBoltStore(path, nil)
+	if err != nil {
+		return nil, err
+	}
+	return store, nil
+}
+
+// openBoltStore opens the verified file at path, or takes over unnamedFile unless that is nil.
+func openBoltStore(path string, unnamedFile *os.File) (*boltStore, error) {
 	openMutex.Lock()
 	defer openMutex.Unlock()
-	database, file, err := openDatabase(path, newCommitLogger())
+	database, file, err := openDatabase(path, unnamedFile, newCommitLogger())
 	if err != nil {
 		return nil, fmt.Errorf("open log store %s: %w", path, err)
 	}
-	store := &boltStore{database: database, path: path, file: file}
+	store := &boltStore{database: database, path: path, file: file, isUnnamed: unnamedFile != nil}
 	if err := store.runTransaction(false, func(bucket *bbolt.Bucket) error {
 		store.committedID.Store(int64(bucket.Tx().ID()))
 		store.openedTotal = bucket.Sequence()
@@ -120,14 +131,18 @@ func IsDiscardedFile(file *os.File) bool {
 	})
 }
 
-func openDatabase(path string, logger bbolt.Logger) (database *bbolt.DB, file *os.File, err error) {
+func openDatabase(path string, unnamedFile *os.File, logger bbolt.Logger) (database *bbolt.DB, file *os.File, err error) {
 	database, err = bbolt.Open(path, 0o600, &bbolt.Options{
 		OpenFile: func(name string, flags int, mode fs.FileMode) (_ *os.File, err error) {
-			file, err = os.OpenFile(name, flags, mode)
+			if file = unnamedFile; file == nil {
+				file, err = os.OpenFile(name, flags, mode)
+			}
 			return file, err
 		},
-		Timeout:  lockTimeout,
-		PageSize: pageSize,
+		NoSync:     unnamedFile != nil,
+		NoGrowSync: unnamedFile != nil,
+		Timeout:    lockTimeout,
+		PageSize:   pageSize,
 		// A stored freelist is rewritten by every commit, and stays long after
 		// a large range delete. Open rebuilds it from the tree instead.
 		NoFreelistSync: true,
@@ -161,7 +176,7 @@ func createBoltFile(path string) error {
 	if err := fileSystem.Remove(temporaryPath); err != nil {
 		return err
 	}
-	database, _, err := openDatabase(temporaryPath, nil)
+	database, _, err := openDatabase(temporaryPath, nil, nil)
 	if err != nil {
 		return err
 	}
@@ -198,9 +213,9 @@ func (s *boltStore) runTransaction(isWritable bool, use func(*bbolt.Bucket) erro
 	}
 	// After a panic, DB.Update would instead traverse the damaged tree in a new goroutine, where no panic can be recovered.
 	defer s.abandonOnPanic(func() { _ = transaction.Rollback() })
-	// bbolt takes a damaged meta page for a torn one, and would continue without its commit.
+	// bbolt takes a damaged meta page for a torn one, and would continue without its commit. A copy over the file can also raise the ID.
 	id := int64(transaction.ID())
-	if id < minID || isWritable && id == minID {
+	if id < minID || isWritable && id != minID+1 {
 		return newCorruptError("the meta page of transaction %d was damaged while the file was open", minID)
 	}
 	s.unlockMap(transaction)
@@ -211,7 +226,9 @@ func (s *boltStore) runTransaction(isWritable bool, use func(*bbolt.Bucket) erro
 	if err := transaction.Commit(); err != nil {
 		return err
 	}
-	s.committedID.Store(id)
+	if s.committedID.Store(id); s.isUnnamed {
+		return nil
+	}
 	return vfs.WrapFile(s.file).CheckLinked()
 }
 

@@ -34,6 +34,9 @@ type Mirror struct {
 	// commitError ends all commits, because the files may differ by the failed one.
 	commitError error
 	commitCount uint64
+	// version is that of the last commit in both files, or nil.
+	version []byte
+	shadow  *Shadow
 
 	// scrub is nil until StartScrub.
 	scrub *scrubTask
@@ -54,7 +57,7 @@ type mirrorFile struct {
 // the only one whose content checkContent expects, or else the later of two expected ones, or else the one at path.
 // A file that gives EIO counts as damaged if the other is expected. Any other error but ErrCorrupt, also from checkContent, changes neither file.
 func OpenMirror(path, copyPath string, checkContent func(Store) (isExpected bool, err error), logger *slog.Logger) (*Mirror, error) {
-	m := &Mirror{}
+	m := &Mirror{shadow: &Shadow{}}
 	err := m.openFiles(path, copyPath, checkContent)
 	if err == nil {
 		err = m.synchronizeFiles(logger)
@@ -159,7 +162,8 @@ func (m *Mirror) synchronizeFiles(logger *slog.Logger) error {
 		source, target = target, source
 	}
 	hasSameVersion := source.version != nil && bytes.Equal(source.version, target.version)
-	if m.commitCount = source.getCommitCount(); hasSameVersion && source.isExpected == target.isExpected && source.getBolt().openedTotal == target.getBolt().openedTotal {
+	m.commitCount, m.version = source.getCommitCount(), source.version
+	if hasSameVersion && source.isExpected == target.isExpected && source.getBolt().openedTotal == target.getBolt().openedTotal {
 		return nil
 	}
 	err := m.moveDamagedFiles(logger)
@@ -307,17 +311,34 @@ func (m *Mirror) Commit(writes []Write) error {
 	if m.commitError != nil {
 		return fmt.Errorf("%w: %w", ErrCommitFailed, m.commitError)
 	} else if len(writes) == 0 {
-		return errors.Join(first.store.Commit(nil), second.store.Commit(nil), m.scrub.getError())
+		return errors.Join(first.checkVersion(m.version), second.checkVersion(m.version), m.scrub.getError())
 	}
 	m.commitCount++
 	version := make([]byte, versionSize)
 	_, _ = rand.Read(version) // It never fails.
 	binary.BigEndian.PutUint64(version, m.commitCount)
 	writes = append(slices.Clip(writes), Write{Key: versionKey, Value: version})
+	m.shadow.startedVersion = version
 	secondResult := make(chan error, 1)
 	go func() { secondResult <- second.recordDamage(second.store.Commit(writes)) }()
 	m.commitError = errors.Join(first.recordDamage(first.store.Commit(writes)), <-secondResult)
+	if m.commitError == nil {
+		m.version = version
+		m.shadow.commitWrites(writes)
+	}
 	return m.commitError
+}
+
+// checkVersion lets an idle store notice that its file was removed or overwritten.
+func (f *mirrorFile) checkVersion(expected []byte) error {
+	if err := f.store.Commit(nil); err != nil {
+		return err
+	}
+	// The error must not match ErrCorrupt, as in StartScrub.
+	if version, err := f.store.Get(versionKey); err != nil || !bytes.Equal(version, expected) {
+		return &fs.PathError{Op: "check", Path: f.path, Err: ErrOverwritten}
+	}
+	return nil
 }
 
 // Close implements Store.

@@ -92,7 +92,10 @@ func verifyBoltFile(path string) error {
 	return verifyBoltData(file, size)
 }
 
-func verifyBoltData(file io.ReaderAt, size int64) error {
+func verifyBoltData(file io.ReaderAt, size int64) error { return verifyBoltEntries(file, size, nil) }
+
+// verifyBoltEntries takes treeVerifier.visitEntry.
+func verifyBoltEntries(file io.ReaderAt, size int64, visitEntry func(key, stored []byte) error) error {
 	if size < metaPageCount*pageSize {
 		return newCorruptError("the file has only %d bytes", size)
 	}
@@ -103,7 +106,7 @@ func verifyBoltData(file io.ReaderAt, size int64) error {
 	if meta.FreelistPage != math.MaxUint64 || meta.PageCount > uint64(size/pageSize) {
 		return newCorruptError("the meta page names %d pages and freelist page %d in a file of %d bytes", meta.PageCount, meta.FreelistPage, size)
 	}
-	verifier := treeVerifier{file: file, isUsed: make([]bool, meta.PageCount)}
+	verifier := treeVerifier{file: file, isUsed: make([]bool, meta.PageCount), visitEntry: visitEntry}
 	return verifier.verifyRoot(meta.RootPage)
 }
 

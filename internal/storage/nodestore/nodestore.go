@@ -1,5 +1,5 @@
 // Package nodestore opens the files of one node, and holds their content until the process ends:
-// the keystore's keys and the shard files in memory, and a descriptor of each log file.
+// the keystore's keys and the shard files in memory, a descriptor of each log file, and a kv.Shadow of the log.
 //
 // A process cannot tell a removal from a move, so it writes nothing to a path that no longer
 // names its files. rescue.go writes what is held to the rescue directory instead, and restore.go
@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
@@ -61,6 +62,9 @@ type Files struct {
 	config Config
 	// logs has the order of logNames. An element is nil if there was no such file.
 	logs [len(logNames)]*os.File
+	// isOverwritten has the order of logNames. It is the result of the last VerifyLogs.
+	isOverwritten [len(logNames)]bool
+	shadow        kv.Shadow
 	// copyDirectory is the rescue copy of Keystore, whether or not it exists.
 	copyDirectory string
 	// keystoreVolume is the volume on which Keystore was opened.
@@ -123,6 +127,13 @@ func (f *Files) OpenStores() (*kv.Mirror, error) {
 	}
 	defer f.holdLogs()
 	store, err := kv.OpenMirror(f.getDataPath(LogName), f.getDataPath(LogCopyName), f.matchesKeystore, f.config.Logger)
+	if err == nil {
+		if err = store.AttachShadow(&f.shadow, f.config.Logger); err != nil {
+			err = errors.Join(err, store.Close())
+		}
+	} else if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		f.shadow.Close()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot open the log store: %w", err)
 	}
@@ -142,6 +153,7 @@ func (f *Files) CloseLog(store *kv.Mirror, cause error) error {
 	} else {
 		err = errors.Join(err, store.MoveCorruptFiles(f.config.Logger.With("error", cause)))
 		f.holdLogs()
+		f.shadow.Close()
 	}
 	return err
 }
@@ -149,7 +161,8 @@ func (f *Files) CloseLog(store *kv.Mirror, cause error) error {
 // holdLogs follows the calls in which package kv creates or renames files.
 func (f *Files) holdLogs() {
 	for i, name := range logNames {
-		file, err := os.Open(f.getDataPath(name))
+		// Write access fails for a directory, which no rescue copy could read.
+		file, err := os.OpenFile(f.getDataPath(name), os.O_RDWR, 0)
 		if err == nil || f.logs[i] != nil && kv.IsDiscardedFile(f.logs[i]) {
 			f.replaceLog(i, file)
 		}
@@ -157,9 +170,21 @@ func (f *Files) holdLogs() {
 }
 
 func (f *Files) replaceLog(index int, file *os.File) {
-	_ = f.logs[index].Close() // It is read-only, or nil.
-	f.logs[index] = file
+	_ = f.logs[index].Close() // Nothing was written to it, or it is nil.
+	f.logs[index], f.isOverwritten[index] = file, false
 }
+
+// VerifyLogs reads each held log that is at its path. One without the last commit then counts as missing, and the shadow stands in for it. The stores must be idle.
+func (f *Files) VerifyLogs() {
+	for i, file := range f.logs {
+		if file != nil && vfs.WrapFile(file).CheckLinked() == nil {
+			f.isOverwritten[i] = f.shadow.IsMissingFrom(file)
+		}
+	}
+}
+
+// CanRestoreLogs reports whether the log would outlast a copy over both its files.
+func (f *Files) CanRestoreLogs() bool { return f.shadow.HasFile() }
 
 // CheckPaths returns an error unless the configured paths still lead to the files that are held.
 func (f *Files) CheckPaths() error { return cmp.Or(f.Keystore.CheckLinked(), f.checkDataPaths()) }
@@ -172,6 +197,9 @@ func (f *Files) checkDataPaths() error {
 			continue
 		}
 		err := vfs.WrapFile(file).CheckLinked()
+		if err == nil && f.isOverwritten[i] {
+			err = &fs.PathError{Op: "check", Path: file.Name(), Err: kv.ErrOverwritten}
+		}
 		if err == nil && (logNames[i] == LogCopyName || f.hasShardDirectory()) {
 			return nil
 		} else if err == nil {
@@ -213,6 +241,7 @@ func (f *Files) HasArchives() bool { return f.Shards != nil && f.Shards.HasArchi
 // ReleaseData drops the shard files, the chunks and the logs, so that OpenStores starts from what is at their paths.
 func (f *Files) ReleaseData() {
 	f.Shards, f.chunkCopy = nil, nil
+	f.shadow.Close()
 	for i := range f.logs {
 		f.replaceLog(i, nil)
 	}

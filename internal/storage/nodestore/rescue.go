@@ -39,6 +39,7 @@ func (l Loss) GetError() error { return errors.Join(l.Keystore, l.Data) }
 
 // RepairFiles rewrites from memory the keys, shard files and chunks that are damaged at their paths, and returns what it could not. The stores must be idle.
 func (f *Files) RepairFiles() Loss {
+	f.VerifyLogs()
 	loss := Loss{Keystore: f.Keystore.RepairFile(), Data: f.checkDataPaths()}
 	if loss.Data == nil && f.Shards != nil {
 		loss.Data = f.Shards.RestoreLostFiles()
@@ -71,6 +72,9 @@ func (f *Files) WriteRescueCopy(loss Loss) error {
 		errs = append(errs, f.writeKeystore(keystorePartName))
 	}
 	for i, file := range f.logs {
+		if f.isOverwritten[i] && f.shadow.HasFile() {
+			file = f.shadow.GetFile()
+		}
 		if file != nil {
 			errs = append(errs, f.writePart(logNames[i], func() error { return copyLog(filepath.Join(f.copyDirectory, dataPartName, logNames[i]), file) }))
 		}

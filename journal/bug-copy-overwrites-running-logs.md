@@ -1,0 +1,31 @@
+# A copy overwrote the logs of a running node
+
+A second model found this while it reviewed an [earlier fix](bug-resume-during-copy.md), which said that no node can prevent it.
+
+**How it showed.** A backup of both logs was written over those of 7 running nodes, as a second `cp` does. All 7 ended in `rejoining`, and no log had the keys that were created after the backup.
+
+**Cause.** A node holds its keys, shard files and chunks in memory, but of its logs only descriptors. Those outlast a removal, but not a write to the same inode.
+
+**Fix.** The process keeps a third copy of the log in a file without a name, `kv.Shadow`. It gets each commit after both named files have it, and is never synced.
+Once per second the node checks that both files have its last commit. After a storage error, and at a stop, it reads them whole. One that is damaged or lacks that commit counts as [missing](missing-files.md):
+if both do, the node writes the shadow to its rescue copy, waits until the files stop changing, and restores them as new inodes. The keystore's counter still decides which log stays, so the right files can be copied over an empty log.
+
+A commit now also refuses a file whose transaction ID is too high. Before, it would have built on a copy from a store with more commits.
+
+| option | verdict |
+| --- | --- |
+| Read-only files | They do not stop root. The immutable flag needs a capability. |
+| A write lease, which delays each `open` until the node has left the inode | Readers break it too, so a backup would wait and then end the protection. Only Linux has it. |
+| File names that change with each commit | Every procedure and tool names `log.db`. |
+| A named third file outside the data directory | It would outlast a kill, and then undo the runbook's removal of a forked log. |
+| The rows in memory | A retained log can have 1 GB, and a node's memory is locked. |
+
+Only the shadow was built.
+
+**Cost.** `BenchmarkCommitWithShadow`, on one core beside other load, in ms per commit without and with it: 0.90 and 1.04, 1.70 and 1.89, 1.62 and 1.53.
+A start copies and verifies the log, in 0.21 to 0.23 s per 256 MiB, and a stop reads both files. The shadow takes the space of a third log, and up to 32 MiB of mapped pages.
+The node deletes it once less than 512 MiB are free, so it never causes the disk reserve.
+
+**What remains.** Without that space there is no protection. A kill in the 3 s before the rescue copy has the effect of a copy over a stopped node.
+
+**Tests.** `TestBackupThatIsCopiedOverRunningNodesLosesNoKey` failed before, on real processes. `TestCopyOverTheLogsOfARunningNodeLosesNoCommit` covers 8 timings and contents, and `TestCopyOverAnEmptyLogIsKept` and `TestShadowYieldsItsSpace` the two exceptions.
