@@ -10,7 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
 )
 
-// LocateFormerMachine names the archived files of a machine that was node number.
+// LocateFormerMachine names the archived files of a machine that was node number. Only its successor knows the rescue directory, and so erases the whole keystore.
 func LocateFormerMachine(keystoreDirectory, dataDirectory, clusterID string, number int) nodestore.FormerMachine {
 	return nodestore.FormerMachine{KeystoreDirectory: keystoreDirectory, DataDirectory: dataDirectory, Identity: computeShardIdentity(clusterID, number)}
 }

@@ -34,6 +34,8 @@ type FormerMachine struct {
 	KeystoreDirectory, DataDirectory string
 	// Identity is that of shardstore.Open.
 	Identity []byte
+	// RescueDirectory is that of Config, or empty if it is unknown: its default depends on the environment of the node's process.
+	RescueDirectory string
 }
 
 // MarkErasable records in the successor's keystoreDirectory that archiveDirectory is from the seat's present replacement.
@@ -49,7 +51,7 @@ func MarkErasable(keystoreDirectory, archiveDirectory string) (err error) {
 }
 
 // EraseHeldShares erases the keystore, given that 4 members hold each of the shardCount shards that the group had at the replacement, except lostShards.
-// If the machine has shares of lostShards or of later shards, it erases only the sealing keys of the held ones, and reports isKept.
+// If the machine may have shares of lostShards or of later shards, it erases only the sealing keys of the held ones, and reports isKept.
 func (m FormerMachine) EraseHeldShares(shardCount int, lostShards ...uint32) (isKept bool, err error) {
 	if !hasKeystore(m.KeystoreDirectory) {
 		return false, keystore.EraseFile(m.KeystoreDirectory)
@@ -91,11 +93,17 @@ func (m FormerMachine) EraseHeldShares(shardCount int, lostShards ...uint32) (is
 }
 
 // hasOtherShares counts every archive, and every sealing key from shardCount on, unless its file opens and belongs to an unfinished key generation.
-func (m FormerMachine) hasOtherShares(keys keystore.Keystore, shardCount int) (bool, error) {
+func (m FormerMachine) hasOtherShares(keys keystore.Keystore, shardCount int) (_ bool, err error) {
+	// The rescue copy may have the only file of an archive, and no keystore.
+	if m.RescueDirectory == "" {
+		return true, nil
+	}
 	directory := filepath.Join(m.DataDirectory, ShardDirectoryName)
-	hasArchives, err := shardstore.HasArchiveFiles(vfs.OS{}, directory)
-	if hasArchives || err != nil {
-		return hasArchives, err
+	copyDirectory := Config{RescueDirectory: m.RescueDirectory}.getCopyDirectory(keys)
+	for _, shardDirectory := range []string{directory, filepath.Join(copyDirectory, dataPartName, ShardDirectoryName)} {
+		if hasArchives, err := shardstore.HasArchiveFiles(vfs.OS{}, shardDirectory); hasArchives || err != nil {
+			return hasArchives, err
+		}
 	}
 	var shards *shardstore.Store
 	if shardstore.HasIdentity(vfs.OS{}, directory, m.Identity) {
@@ -116,7 +124,7 @@ func (m FormerMachine) hasOtherShares(keys keystore.Keystore, shardCount int) (b
 func (f *Files) EraseFormerKeystores(replacementSerial uint64, shardCount int, lostShards ...uint32) {
 	eraseShares := func(keystoreDirectory, dataDirectory string) (isErased bool) {
 		logger := f.config.Logger.With("directory", keystoreDirectory)
-		isKept, err := FormerMachine{keystoreDirectory, dataDirectory, f.config.Identity}.EraseHeldShares(shardCount, lostShards...)
+		isKept, err := FormerMachine{keystoreDirectory, dataDirectory, f.config.Identity, f.config.RescueDirectory}.EraseHeldShares(shardCount, lostShards...)
 		switch {
 		case err != nil:
 			logger.Error("cannot erase the keystore of a former machine; shred it unless it has shards that the group lacks", "error", err)
