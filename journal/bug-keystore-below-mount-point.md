@@ -9,8 +9,11 @@ It restored its member key from the rescue copy onto the parent volume, and rota
 Any volume at the mount point is accepted, so a replaced disk needs no further step.
 
 **Rejected.** Recording whether the cause was EIO misses a lazy unmount. A file system's ID changes with the device number on XFS, and would refuse a new disk.
-Mount points are found by device number, so a bind mount within one file system is not recognized. Counting those would make the result depend on systemd's sandbox.
+
+**Bind mounts.** The first fix compared only device numbers, so it missed a bind mount within one file system. Counting every mount would refuse a start outside systemd's sandbox, which mounts each writable directory on itself.
+A mount now counts if it shows another directory than its parent has at that name, by the roots in `/proc/self/mountinfo`. That needs the mount IDs of Linux 5.8, and the library `moby/sys/mountinfo`.
+Comparing inode numbers instead would refuse a sandboxed directory that was removed and created again.
 
 **Cost.** One more small file in a rescue copy. Copies of earlier releases lack it, and are restored as before.
 
-**Test.** `TestRescueCopyIsNotRestoredBelowAnEmptyMountPoint`.
+**Tests.** `TestRescueCopyIsNotRestoredBelowAnEmptyMountPoint` and `TestRescueCopyIsNotRestoredBelowAMissingBindMount` failed before their fixes. `TestRescueCopyIsRestoredOutsideTheSandbox` covers the exception.

@@ -80,7 +80,7 @@ func (o OS) MakeLinkedDirectory(directory string) error {
 	return o.MakeDirectory(resolveSymlinks(directory, maxSymlinkCount))
 }
 
-// FindMountPoint returns the highest directory on the file system of path, or of its nearest existing ancestor.
+// FindMountPoint returns the highest directory on the file system or bind mount of path, or of its nearest existing ancestor.
 func FindMountPoint(path string) (string, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
@@ -100,6 +100,9 @@ func FindMountPoint(path string) (string, error) {
 			break
 		}
 		mountPoint = path
+		if isMountPoint, err := isBindMountPoint(path); isMountPoint || err != nil {
+			return mountPoint, err
+		}
 	}
 	return mountPoint, nil
 }

@@ -11,3 +11,6 @@ func (f osFile) SyncData() error { return f.Sync() }
 
 // DropCache has no effect: macOS has no posix_fadvise.
 func (osFile) DropCache() error { return nil }
+
+// isBindMountPoint is false: macOS has no bind mounts.
+func isBindMountPoint(string) (bool, error) { return false, nil }
