@@ -34,9 +34,10 @@ func normalizeNamespace(name string) string {
 	return name
 }
 
-// readProfile takes the topology in the profile, which may be nil. It must not get Profile.LastTopology, which changes between processes.
+// readProfile takes the topology in the profile. A profile with only seeds takes the client's first one, as release 82e9f125 did.
+// That changes between processes, but a credential whose default may have changed has a FirstNamespace.
 func (d *defaultNamespace) readProfile(profile *Profile, signed *topology.Signed) {
-	if d.name, d.isExplicit = normalizeNamespace(profile.Namespace), profile.Namespace != ""; d.isExplicit || signed == nil {
+	if d.name, d.isExplicit = normalizeNamespace(profile.Namespace), profile.Namespace != ""; d.isExplicit {
 		return
 	}
 	credential := signed.FindCredential(profile.CredentialID)

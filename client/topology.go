@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
@@ -47,13 +49,16 @@ func (c *Client) loadTopology(ctx context.Context, profile *Profile) (err error)
 	if err != nil {
 		return fmt.Errorf("topology_file in the profile: %w", err)
 	}
-	c.defaultNamespace.readProfile(profile, c.topology.Load())
+	inProfile := c.topology.Load()
 	// The nodes supply a damaged document again.
 	_ = c.replaceTopology(profile.LastTopology, nil)
 	if current := c.topology.Load(); current == nil {
 		_, err = c.FetchTopology(ctx)
 	} else if c.options.OnTopology != nil {
 		c.options.OnTopology(current.Document)
+	}
+	if err == nil {
+		c.defaultNamespace.readProfile(profile, cmp.Or(inProfile, c.topology.Load()))
 	}
 	return err
 }
@@ -62,41 +67,57 @@ func (c *Client) adoptTopology(_ context.Context, document []byte) error {
 	return c.replaceTopology(document, c.options.OnTopology)
 }
 
+func (c *Client) parseTopology(document []byte) (*topology.Signed, error) {
+	signed, err := topology.ParseReceived(document, c.operatorKey)
+	if err == nil {
+		err = signed.CheckCertificate()
+	}
+	return signed, err
+}
+
 // replaceTopology verifies document and uses it if it is newer. onChange may be nil.
 func (c *Client) replaceTopology(document []byte, onChange func(document []byte)) error {
-	next, err := topology.ParseReceived(document, c.operatorKey)
-	if err == nil {
-		err = next.CheckCertificate()
-	}
+	next, err := c.parseTopology(document)
 	if err != nil {
 		return apierror.New(apierror.InvalidArgument, "%v", err)
 	}
 	c.adoptionMutex.Lock()
 	defer c.adoptionMutex.Unlock()
-	switch current := c.topology.Load(); {
-	case current == nil:
-	case next.ClusterID != current.ClusterID:
-		return apierror.New(apierror.InvalidArgument, "the topology is of cluster %q, expected %q", next.ClusterID, current.ClusterID)
-	// One operator's revocations can raise the version above that of a later approved order.
-	case next.Version <= current.Version && next.ApprovedID.Version <= current.ApprovedID.Version:
-		return nil
-	case len(next.Groups) < len(current.Groups):
-		return apierror.New(apierror.InvalidArgument, "the topology has %d groups, expected at least %d", len(next.Groups), len(current.Groups))
-	default:
-		isNew := func(id string) bool { return !slices.Contains(current.ListRevocations(), id) }
-		if next.ApprovedID == current.ApprovedID && slices.ContainsFunc(next.ListFormerRevocations(current.Authority), isNew) {
-			return apierror.New(apierror.InvalidArgument, "topology version %d has a revocation by an operator who has been replaced", next.Version)
-		}
-		if err := next.CheckAuthority(current.Authority); err != nil {
+	if current := c.topology.Load(); current != nil {
+		// One operator's revocations can raise the version above that of a later approved order.
+		isOlder := next.Version <= current.Version && next.ApprovedID.Version <= current.ApprovedID.Version
+		if next.ClusterID == current.ClusterID && isOlder || slices.Contains(c.rootSurvey.refusedIDs, next.ApprovedID) {
+			return nil
+		} else if err := checkReplacement(current, next); err != nil {
 			return apierror.New(apierror.InvalidArgument, "%v", err)
 		}
 	}
+	c.storeTopology(next, onChange)
+	return nil
+}
+
+// checkReplacement has the conditions that hold whatever the versions are.
+func checkReplacement(current, next *topology.Signed) error {
+	isNew := func(id string) bool { return !slices.Contains(current.ListRevocations(), id) }
+	switch {
+	case next.ClusterID != current.ClusterID:
+		return fmt.Errorf("the topology is of cluster %q, expected %q", next.ClusterID, current.ClusterID)
+	case len(next.Groups) < len(current.Groups):
+		return fmt.Errorf("the topology has %d groups, expected at least %d", len(next.Groups), len(current.Groups))
+	case next.ApprovedID == current.ApprovedID && slices.ContainsFunc(next.ListFormerRevocations(current.Authority), isNew):
+		return fmt.Errorf("topology version %d has a revocation by an operator who has been replaced", next.Version)
+	}
+	return next.CheckAuthority(current.Authority)
+}
+
+// storeTopology needs adoptionMutex. onChange may be nil.
+func (c *Client) storeTopology(next *topology.Signed, onChange func(document []byte)) {
 	c.topology.Store(next)
+	c.rootSurvey.answers = map[seat.Index]rootAnswer{}
 	c.roots.ReplaceCertificates(next.CACertificates)
 	if onChange != nil {
 		onChange(next.Document)
 	}
-	return nil
 }
 
 // fetchAuthorities asks a node whose certificate has an unknown CA for the topology that names that CA.

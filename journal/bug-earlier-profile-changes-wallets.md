@@ -9,7 +9,26 @@ With several operators, a profile that had always meant `default` was refused at
 **Fix.** Before each order, the operator directory records each credential ID's first default namespace. If `credential add` gives that ID another, the credential gets `first_namespace`, and every profile without `namespace` is refused.
 Nodes ignore the field, and it can only cause a refusal. It replaces the refusal of every older profile in a fleet with several operators: where the credential's default is `default`, release 82e9f125 used that too.
 
-**Cost.** The manifest keeps one entry per credential ID. A directory that has given no order of this release while the earlier authorization existed sets no field, so the two profiles can still move then.
-For that reason a profile with only seeds and one namespace stays refused.
+**Cost.** The manifest keeps one entry per credential ID.
 
 **Test.** `TestEarlierProfileKeepsItsDefaultNamespaceOrIsRefused` fails without the record.
+
+## A directory without a record
+
+The two profiles still moved if the widening came from a directory that had given no order of this release under the earlier authorization: after a revocation by release 82e9f125, or from a second directory.
+
+**Fix.** A missing record no longer counts as "never authorized". An existing profile can use the new credential only if it has its key, so `credential add --public-key` of an ID without a record sets `first_namespace` to `(unknown)`.
+So does a new key for an ID that the directory has revoked, which release 82e9f125 has listed too. The absence of the field now shows that the default is unchanged.
+A profile with only seeds therefore takes the credential's only namespace again, as in that release, and is no longer refused at the upgrade.
+
+| rejected option | why |
+| --- | --- |
+| Keep the former defaults in the topology | It helps a second directory, but lacks the revocations before the upgrade, and grows without a bound. |
+| Mark every new credential | It refuses each hand-written profile without `namespace`. |
+| Look the label up in other namespaces | A credential for all namespaces cannot list them, and tenants share labels. |
+
+**Cost.** A hand-written profile needs `namespace` if its credential is added with `--public-key`, even for the first time. The profile that the command writes has it.
+
+**What remains.** An operator's binary of 82e9f125 sets no field, so it is upgraded before the clients. A profile that gets a new key file from a directory that never knew its ID counts as a new profile.
+
+**Tests.** `TestDirectoryThatMissedAnAuthorizationChangesNoDefaultNamespace`, and the case "only seeds, one namespace" of `TestDefaultNamespaceDependsOnlyOnTheProfile`, failed before.

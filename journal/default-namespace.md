@@ -14,7 +14,7 @@ A label has one key in each namespace, so the default namespace selects a user's
 
 ## Profiles without the field
 
-A [later fix](bug-earlier-profile-changes-wallets.md) records the former default after all, and treats the third row of this table as the fourth.
+A [later fix](bug-earlier-profile-changes-wallets.md) records the former default after all, treats the third row of this table as the fourth, and accepts a profile with only seeds.
 
 Their default also comes from the profile alone. The nodes' topology can only make the client refuse, with the line to add. The topology that an agent stores is never the source.
 

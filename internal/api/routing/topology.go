@@ -8,6 +8,7 @@ import (
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 func (r *Router) getTopologyVersion() uint64 {
@@ -27,10 +28,17 @@ func (r *Router) getKnownVersion(node *Node) uint64 {
 	return min(current.Version, max(current.ApprovedID.Version, node.fetchedVersion.Load()))
 }
 
-// ObserveVersion fetches the node's topology in the background if version may be newer.
+func (r *Router) needsDocument(node *Node, version uint64) bool {
+	return r.config.NeedsDocument != nil && r.config.NeedsDocument(node.Number, version)
+}
+
+// ObserveVersion fetches the node's topology in the background if version may be newer, and those of its group if it may conflict.
 func (r *Router) ObserveVersion(node *Node, version uint64) {
 	if r.config.AdoptTopology != nil && version > r.getKnownVersion(node) {
 		r.StartPoll(func() []*Node { return []*Node{node} })
+	} else if version < r.getKnownVersion(node) && r.needsDocument(node, version) {
+		group, _ := topology.LocateNode(node.Number)
+		r.StartPoll(func() []*Node { return r.ListMembers(group, 0) })
 	}
 }
 
@@ -48,6 +56,11 @@ func (r *Router) fetchTopology(ctx context.Context, node *Node) (version uint64,
 	if err == nil && len(response.GetDocument()) > 0 && r.config.AdoptTopology != nil {
 		err = r.config.AdoptTopology(ctx, response.GetDocument())
 		node.fetchedVersion.Store(response.GetVersion())
+	} else if err == nil && r.needsDocument(node, response.GetVersion()) {
+		// After an error, the next poll asks again.
+		if whole, err := node.Cluster.GetTopology(ctx, &dilmunv1.GetTopologyRequest{}); err == nil {
+			r.config.CompareTopology(node.Number, whole.GetVersion(), whole.GetDocument())
+		}
 	}
 	return response.GetVersion(), err
 }

@@ -11,6 +11,9 @@ import (
 // DefaultNamespace is the name of the namespace of a key whose creation named none. A key's record has "" for it.
 const DefaultNamespace = "default"
 
+// UnknownNamespace is the FirstNamespace of a credential that may have had an authorization of which its operator directory has no record. It is no valid name.
+const UnknownNamespace = "(unknown)"
+
 var namespacePattern = regexp.MustCompile(`^[a-z0-9._-]{1,64}$`)
 
 // ValidateNamespace checks the name of a namespace. It does not quote it.

@@ -231,7 +231,7 @@ type Credential struct {
 	AddedVersion uint64 `json:"added_version,omitempty"`
 	// KeptVersion is the last version that kept the credential although it superseded a conflicting body without it.
 	KeptVersion uint64 `json:"kept_version,omitempty"`
-	// FirstNamespace is the default namespace of this ID's first authorization, if the present one has another. Only clients read it.
+	// FirstNamespace is the default namespace of this ID's first authorization, if the present one has another, or UnknownNamespace. Only clients read it.
 	FirstNamespace string `json:"first_namespace,omitempty"`
 }
 

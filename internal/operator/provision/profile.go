@@ -70,6 +70,10 @@ func (o *Operator) AddCredential(credential topology.Credential, directory strin
 	if !credentialIDPattern.MatchString(credential.ID) {
 		return fmt.Errorf("the credential ID is %q, expected 1 to %d printable ASCII characters without spaces", credential.ID, auth.MaxIdentifierLength)
 	}
+	// An existing profile can use the credential if it has its key. One of a revoked ID may also get the new key file.
+	if credential.PublicKey != (roster.Key{}) || slices.Contains(o.Manifest.RevokedCredentials, credential.ID) {
+		credential.FirstNamespace = topology.UnknownNamespace
+	}
 	if o.isRepeatedCredential(&credential, directory) {
 		isPresent := o.Topology.FindCredential(credential.ID) != nil
 		if err = o.authorizeCredential(credential); isPresent || !mayTakeEffect(err) {
@@ -180,8 +184,9 @@ func (o *Operator) authorizeCredential(credential topology.Credential) error {
 	return o.updateTopology(func(t *topology.Topology) error {
 		if existing := t.FindCredential(credential.ID); existing == nil {
 			credential.AddedVersion = t.Version
-			if first := o.Manifest.FirstNamespaces[credential.ID]; first != getDefaultNamespace(&credential) {
-				credential.FirstNamespace = first
+			credential.FirstNamespace = cmp.Or(o.Manifest.FirstNamespaces[credential.ID], credential.FirstNamespace)
+			if credential.FirstNamespace == getDefaultNamespace(&credential) {
+				credential.FirstNamespace = ""
 			}
 			t.Credentials = append(t.Credentials, credential)
 		} else if credential.AddedVersion, credential.KeptVersion, credential.FirstNamespace = existing.AddedVersion, existing.KeptVersion, existing.FirstNamespace; !reflect.DeepEqual(*existing, credential) {
