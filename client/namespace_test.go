@@ -59,7 +59,7 @@ func TestDefaultNamespaceDependsOnlyOnTheProfile(t *testing.T) {
 		"older than its credential":     {later: [][]string{all, all}, expected: "default"},
 		"older, with one namespace":     {later: [][]string{all, fees}, expected: refused},
 		"only seeds":                    {later: [][]string{all}, hasOnlySeeds: true, expected: "default"},
-		"only seeds, one namespace":     {later: [][]string{fees}, hasOnlySeeds: true, expected: refused},
+		"only seeds, one namespace":     {later: [][]string{fees}, hasOnlySeeds: true, expected: "fees"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -45,7 +45,7 @@ func TestAbandonmentLeavesNoEarlierShareOnTheHost(t *testing.T) {
 		isHeld            bool
 		expectedKeyCounts []int
 	}{
-		"the group holds both shards": {heldCount: 2, isHeld: true},
+		"the group holds both shards": {heldCount: 2, isHeld: true, expectedKeyCounts: []int{0, 0}},
 		"the group lacks the second":  {heldCount: 1, isHeld: true, expectedKeyCounts: []int{0, 1}},
 		"its members do not answer":   {expectedKeyCounts: []int{1, 1}},
 	} {
@@ -73,6 +73,9 @@ func TestAbandonmentLeavesNoEarlierShareOnTheHost(t *testing.T) {
 				require.NoError(t, keys.Close())
 			}
 			require.Equal(t, test.expectedKeyCounts, keyCounts)
+			if test.heldCount == 2 {
+				requireErasureBySuccessor(t, host, host.GetKeystoreDirectory(2))
+			}
 		})
 	}
 }
