@@ -267,6 +267,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Node {{ $labels.node }} has nearly no space for its log, and refuses changes and refreshes from the leader."
+      - alert: DilmunKeyGenerationBlocked
+        expr: max without (alertname, alertstate, severity) (dilmun_alert{name="key_generation_blocked"} == 1)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} generates no keys, because node {{ $labels.node }} cannot read a file; `dilmun status` names it."
       - alert: DilmunRetainedLogIncomplete
         expr: max without (alertname, alertstate, severity) (dilmun_alert{name="retained_log_incomplete"} == 1)
         for: 5m

@@ -135,12 +135,14 @@ tests:
       - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="shares_unavailable"}', values: 1x10}
       - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="retained_log_incomplete"}', values: 1x10}
       - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="disk_reserve"}', values: 1x10}
+      - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="key_generation_blocked"}', values: 1x10}
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="DilmunRepairStalled"}', value: 1}
           - {labels: '{alertname="DilmunDiskReserve"}', value: 1}
+          - {labels: '{alertname="DilmunKeyGenerationBlocked"}', value: 1}
           - {labels: '{alertname="DilmunRetainedLogIncomplete"}', value: 1}
           - {labels: '{alertname="DilmunSharesUnavailable"}', value: 1}
 

@@ -135,6 +135,7 @@ const (
 	AlertRestartCheck          AlertName = "restart_check_waiting"
 	AlertRefreshOverdue        AlertName = "refresh_overdue"
 	AlertDiskReserve           AlertName = "disk_reserve"
+	AlertKeyGenerationBlocked  AlertName = "key_generation_blocked"
 	AlertRepairStalled         AlertName = "repair_stalled"
 	AlertSharesUnavailable     AlertName = "shares_unavailable"
 	AlertRetainedLogIncomplete AlertName = "retained_log_incomplete"
@@ -149,7 +150,7 @@ const (
 var AllAlertNames = []AlertName{
 	AlertMemberExpired, AlertMemberSuperseded, AlertMemberOmitted,
 	AlertLogConflict, AlertRestartCheck, AlertRefreshOverdue, AlertRepairStalled, AlertSharesUnavailable, AlertRetainedLogIncomplete,
-	AlertErasurePostponed, AlertDiskReserve, AlertLogHalted, AlertSigningHeld, AlertDelaysSuspended, AlertDelaysCancelled,
+	AlertErasurePostponed, AlertDiskReserve, AlertKeyGenerationBlocked, AlertLogHalted, AlertSigningHeld, AlertDelaysSuspended, AlertDelaysCancelled,
 }
 
 // Alert is a condition that holds at present.

@@ -261,6 +261,10 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 		alerts = append(alerts, Alert{Name: AlertDiskReserve, Message: fmt.Sprintf(
 			"the data directory is nearly full beside a retained log of %d bytes, so this node refuses changes and refreshes from the leader", m.store.GetRetainedBytes())})
 	}
+	if err := m.shareStore.GetUnknownShardError(); err != nil {
+		alerts = append(alerts, Alert{Name: AlertKeyGenerationBlocked, Message: fmt.Sprintf(
+			"the group generates no keys, because this node cannot read a file that may have the shares of a lost log; repair the disk, or remove the shard file: %v", err)})
+	}
 	if m.isRefreshOverdue() {
 		message := fmt.Sprintf("the oldest share was refreshed %s ago", m.getOldestShareAge().Round(time.Second))
 		if leader, ok := m.log.GetLeader(); ok {

@@ -36,11 +36,20 @@ func (s *Store) BuildShareClaim(number uint32) (claim *groupstate.ShareClaim) {
 // A key generation would overwrite both, although they may hold shares. The caller must have entered erase.Call.
 func (s *Store) CheckUnknownShard() error {
 	secrets, err := s.ReadShard(uint32(len(s.State.Shards)))
+	s.unknownShardError, s.unknownShardNumber = nil, len(s.State.Shards)
 	if secrets.Erase(); errors.Is(err, vfs.ErrUnreadable) {
 		s.Logger.Warn("key generation waits for a shard file that may have the shares of a lost log; repair the disk, or remove the file", "error", err)
-		return err
+		s.unknownShardError = err
 	}
-	return nil
+	return s.unknownShardError
+}
+
+// GetUnknownShardError returns the last result of CheckUnknownShard for the next new shard. It reads no file.
+func (s *Store) GetUnknownShardError() error {
+	if s.unknownShardNumber != len(s.State.Shards) {
+		return nil
+	}
+	return s.unknownShardError
 }
 
 // ArchiveUnknownShard frees the number of the next new shard if its file has shares. The caller must have entered erase.Call.

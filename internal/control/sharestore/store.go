@@ -68,6 +68,9 @@ type Store struct {
 	comparedOverview *groupstate.ShardOverview
 	// held has the deadlines of the pending shards whose previous shares still serve.
 	held map[uint32]time.Duration
+	// unknownShardError is the last result of CheckUnknownShard, for the shard unknownShardNumber.
+	unknownShardError  error
+	unknownShardNumber int
 	// AppliedEpochs counts the epochs applied since Open.
 	AppliedEpochs uint64
 }

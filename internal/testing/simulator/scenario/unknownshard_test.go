@@ -14,7 +14,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // startBesideUnreadableShard returns a recovered group, and the node that cannot read its file of the next new shard at path.
@@ -60,7 +59,9 @@ func TestKeyGenerationDoesNotOverwriteAnUnreadableShardOfALostLog(t *testing.T) 
 }
 
 func TestStatusNamesTheFileThatStopsKeyGeneration(t *testing.T) {
-	_, node, path := startBesideUnreadableShard(t)
-	status := fmt.Sprintf("%+v", node.GetStatus())
-	testenv.ExpectFailure(t, "The status omits a file that stops key generation", func(t require.TestingT) { require.Contains(t, status, filepath.Base(path)) })
+	c, node, path := startBesideUnreadableShard(t)
+	require.Contains(t, fmt.Sprintf("%+v", node.GetStatus()), filepath.Base(path))
+	require.True(t, hasAlert(node, member.AlertKeyGenerationBlocked))
+	node.Disk.ClearUnreadable()
+	c.WaitUntil(2*time.Minute, "the end of the alert", func() bool { return !hasAlert(node, member.AlertKeyGenerationBlocked) })
 }
