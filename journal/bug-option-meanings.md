@@ -13,5 +13,9 @@ Model testers found each of these on real processes.
 With one of 2 groups down, 4 of 10 cached aliases of the other group's keys failed, and none through the agent of release 82e9f125. That is a known issue: no answer is exact without that group.
 Caching the absence would be wrong as soon as that label is created. Refusing such labels at their creation would break programs that never use KMS, and leave the existing ones.
 
+A later attempt kept the cached key when that lookup got `no_quorum`. `TestCachedAliasSignsWhileLookupsFail` then signed, but so did `TestAliasGivesNoOtherKeyWhileTheGroupOfANewLabelIsDown`, with another user's key:
+there the label `ed25519/alice` is created just before its group stops. The agent gets the same answers in both, so no change of the agent alone passes both. The attempt was undone, because a refusal is better than a wrong key.
+An exact fix needs a new log entry that reserves `SCHEME/LABEL` for good at an alias's first use. That would let a credential without the role `create` block labels, and was not built.
+
 `TestEveryOptionHasOneMeaningOnEveryPath` sends one table of calls through the Go SDK, a node's JSON, the agent, the KMS endpoint, TypeScript and the command line.
 It names two refusals of a value that the other paths take as absent: an empty `--merkle-root`, and `timeoutMs: 0`. Neither selects another key.

@@ -33,3 +33,17 @@ func TestCachedAliasSignsWhileLookupsFail(t *testing.T) {
 		require.NoError(t, signWithAlias("alias/ed25519/alice"))
 	})
 }
+
+// The handler gets the same answers as in TestCachedAliasSignsWhileLookupsFail, so a fix of that issue needs another source.
+func TestAliasGivesNoOtherKeyWhileTheGroupOfANewLabelIsDown(t *testing.T) {
+	vault := &labelVault{keyIDs: map[string]string{}, state: client.KeyEnabled}
+	vault.addKey("alice")
+	h := &handler{Config: Config{Vault: vault}}
+	signRequest := &request{KeyID: "alias/ed25519/alice", Message: []byte{1}, SigningAlgorithm: "ED25519_SHA_512"}
+	_, err := h.signMessage(t.Context(), signRequest)
+	require.NoError(t, err)
+	vault.addKey("ed25519/alice")
+	h.Vault = failingLookupVault{vault}
+	_, err = h.signMessage(t.Context(), signRequest)
+	require.Equal(t, apierror.NoQuorum, apierror.GetCode(err))
+}
