@@ -33,4 +33,4 @@ It now replaces an uncertified term that conflicts with the manifest (`TestHostR
 - If two roots have each enrolled other machines under one group number, a move can keep only those of its base, and needs `--discard-conflicts`.
 - A version that members have stored and no log has can still lose against a term. Its command has failed, because a revocation needs every group's log.
 - Within one term, only revocations and groups are compared. That matters only for a root that has lost its log.
-- A client that was given a refused `topology.json` keeps it until the fleet's version is higher, or it gets a new file.
+- A client that was given a refused `topology.json` kept it, until a [later fix](bug-client-keeps-refused-topology.md).
