@@ -42,6 +42,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [The VOLE with digits](vole.md)
 - [The CPU time of an ECDSA signature](ecdsa-cost.md)
 - [The OT kernels on 512 bits](ot-kernels.md)
+- [The OT kernels on AVX2](ot-kernels-avx2.md)
 - [Cheaper base OTs](base-ot.md)
 - [ECDSA in 3 message delays, and the cost around its rounds](ecdsa-tickets.md)
 - [ECDSA's tail under faults, and the VOLE pool](ecdsa-tail.md)

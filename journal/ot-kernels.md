@@ -33,7 +33,7 @@ The pending VOLEs were 8-byte heap objects, 1,024 to a span, and are now values.
 With all of it, a node took 7.7 ms per signature instead of 8.6, in one pair of runs on busy cores.
 Without AVX-512, 4 members took 9.6, 9.6 and 10.0 ms against 10.5, 9.6 and 9.8, on an idle machine. The portable VOLE took 766, 654 and 665 µs against 748, 682 and 681.
 
-`modq` [in vectors](ecdsa-cost.md#each-change) came later.
+`modq` [in vectors](ecdsa-cost.md#each-change) came later. [Versions for AVX2](ot-kernels-avx2.md) have since replaced all but AES and the leaf sums.
 
 ## Not built
 
