@@ -11,27 +11,29 @@ import (
 const (
 	// yieldInterval is the least time between two yields, each of which costs 2 system calls.
 	yieldInterval = 50 * time.Microsecond
-	// maxYieldDebt bounds the time by which background work waits longer than it runs. The stock of VOLEs lasts 5 times as long.
+	// Background work stands still if no goroutine has called YieldToForeground for maxStepTime.
+	maxStepTime = 200 * time.Microsecond
+	// maxYieldDebt bounds the time by which it stands still longer than it runs. The stock of VOLEs lasts 5 times as long.
 	maxYieldDebt = 100 * time.Millisecond
 )
 
-// yieldBudget keeps requests from starving the background work on which later requests depend. Beyond maxYieldDebt, that gets half of the time.
+// yieldBudget keeps requests from starving the background work on which later requests depend. Beyond maxYieldDebt, that runs for half of the time.
 type yieldBudget struct {
-	// The debt is the time until debtEndUptime. The last wait ended at waitEndUptime.
-	debtEndUptime, waitEndUptime time.Duration
+	// The debt is the time until debtEndUptime.
+	debtEndUptime time.Duration
 }
 
-// addWait returns the uptime of the next yield. Waits that overlap count once.
-func (b *yieldBudget) addWait(startUptime, endUptime time.Duration) (nextUptime time.Duration) {
-	startUptime, b.waitEndUptime = max(startUptime, b.waitEndUptime), endUptime
+// addWait returns the uptime of the next yield, after one that has ended at uptime. Any background work last ran at stepUptime.
+func (b *yieldBudget) addWait(stepUptime, uptime time.Duration) (nextUptime time.Duration) {
+	stallTime := max(uptime-stepUptime-maxStepTime, 0)
 	// The upper bound covers a pause of the process.
-	b.debtEndUptime = min(max(b.debtEndUptime, startUptime)+2*(endUptime-startUptime), endUptime+2*maxYieldDebt)
-	return max(endUptime+yieldInterval, b.debtEndUptime-maxYieldDebt)
+	b.debtEndUptime = min(max(b.debtEndUptime, uptime-stallTime)+2*stallTime, uptime+2*maxYieldDebt)
+	return max(uptime+yieldInterval, b.debtEndUptime-maxYieldDebt)
 }
 
 var (
-	isYieldEnabled  atomic.Bool
-	nextYieldUptime atomic.Int64
+	isYieldEnabled                  atomic.Bool
+	lastStepUptime, nextYieldUptime atomic.Int64
 	// yieldMutex guards budget and runningSample.
 	yieldMutex    sync.Mutex
 	budget        yieldBudget
@@ -49,9 +51,10 @@ func YieldToForeground() {
 	if !isYieldEnabled.Load() {
 		return
 	}
-	// Only one caller takes a turn. Of two processors that poll at once, one finds nothing, and its thread sleeps.
-	startUptime, dueUptime := time.Since(startTime), nextYieldUptime.Load()
-	if int64(startUptime) < dueUptime || !nextYieldUptime.CompareAndSwap(dueUptime, int64(startUptime+yieldInterval)) || hasIdleProcessor() {
+	uptime, dueUptime := time.Since(startTime), nextYieldUptime.Load()
+	lastStepUptime.Store(int64(uptime))
+	// Only one caller yields per interval. Of two processors that poll at once, one finds nothing, and its thread sleeps.
+	if int64(uptime) < dueUptime || !nextYieldUptime.CompareAndSwap(dueUptime, int64(uptime+yieldInterval)) || hasIdleProcessor() {
 		return
 	}
 	waitForNetworkPoll()
@@ -59,7 +62,8 @@ func YieldToForeground() {
 	runtime.Gosched()
 	yieldMutex.Lock()
 	defer yieldMutex.Unlock()
-	nextYieldUptime.Store(int64(budget.addWait(startUptime, time.Since(startTime))))
+	uptime = time.Since(startTime)
+	nextYieldUptime.Store(int64(budget.addWait(time.Duration(lastStepUptime.Swap(int64(uptime))), uptime)))
 }
 
 // hasIdleProcessor reports whether another thread serves the network, to which a yield would only move the caller.

@@ -7,27 +7,27 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestBackgroundWorkGetsHalfOfTheTimeAfterItsDebt(t *testing.T) {
-	const waitTime = 10 * time.Millisecond
-	for _, workerCount := range []int{1, 4} {
-		var b yieldBudget
-		var uptime time.Duration
-		measureRunTime := func(wait time.Duration) time.Duration {
-			startUptime := uptime
-			for range workerCount {
-				uptime = b.addWait(startUptime, startUptime+wait)
-			}
-			return uptime - startUptime - wait
-		}
-		for range maxYieldDebt / waitTime {
-			require.Equal(t, yieldInterval, measureRunTime(waitTime))
-		}
-		measureRunTime(waitTime)
-		for range 100 {
-			require.Equal(t, waitTime, measureRunTime(waitTime))
-		}
-		require.Equal(t, maxYieldDebt, measureRunTime(time.Hour), "after a pause of the process")
-		uptime += maxYieldDebt
-		require.Equal(t, yieldInterval, measureRunTime(waitTime), "after idle time")
+func TestBackgroundWorkRunsForHalfOfTheTimeAfterItsDebt(t *testing.T) {
+	const stallTime = 10 * time.Millisecond
+	var b yieldBudget
+	var uptime time.Duration
+	// measureRunTime returns the time from the end of a wait to the next yield.
+	measureRunTime := func(wait time.Duration) time.Duration {
+		endUptime := uptime + wait
+		uptime = b.addWait(uptime, endUptime)
+		return uptime - endUptime
 	}
+	for range 10 * maxYieldDebt / maxStepTime {
+		require.Equal(t, yieldInterval, measureRunTime(maxStepTime), "while another worker runs")
+	}
+	for range maxYieldDebt / stallTime {
+		require.Equal(t, yieldInterval, measureRunTime(stallTime), "in a burst of requests")
+	}
+	measureRunTime(stallTime)
+	for range 100 {
+		require.InDelta(t, stallTime, measureRunTime(stallTime), float64(2*maxStepTime), "in a lasting overload")
+	}
+	require.Equal(t, maxYieldDebt, measureRunTime(time.Hour), "after a pause of the process")
+	uptime += maxYieldDebt
+	require.Equal(t, yieldInterval, measureRunTime(stallTime), "after idle time")
 }
