@@ -29,6 +29,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [The CPU time of a Schnorr signature](schnorr-cost.md)
 - [Curve arithmetic](curve-arithmetic.md)
 - [Curve arithmetic in 8 lanes](curve-lanes.md)
+- [The curve lanes on AVX2](curve-avx2.md)
 - [The node's path of a Schnorr request](request-path.md)
 - [CPU time per signature, and the 15% rule measured](cpu-per-signature.md)
 - [Wake-ups at a group's share of the peak](wake-ups.md)

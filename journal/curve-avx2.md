@@ -28,7 +28,7 @@ The drivers in `curve`, the formulas and the messages are unchanged. The generat
 | without AVX-512 | 766/941, 760/941, 770/1083 | 523/580, 509/633, 505/646 | 567/628, 483/536, 476/565 | **467/573, 453/561, 455/526** |
 | with AVX-512 | 235/279, 228/273, 303/354 | 234/258, 296/357, 232/327 | 228/266, 294/346, 237/317 | its code is unchanged |
 
-The third column of the first row is from another series, in which the first had 785 to 789/1073 to 1100. `BenchmarkPoint`, before the last change, in 3 runs:
+"Idle lanes filled" and the row with AVX-512 are from an earlier series, in which "before" had 785 to 789/1073 to 1100 without AVX-512. `BenchmarkPoint`, before the last change, in 3 runs:
 
 | µs | before | after |
 | --- | --- | --- |
@@ -38,7 +38,7 @@ The third column of the first row is from another series, in which the first had
 | secp256k1: `b*R2` | 24, 24, 36 | 25, 25, 27 |
 | Ed25519: the same | 35, 36, 51 | 30, 31, 32 |
 
-So `b*R2` on secp256k1 gains only on a busy core. SERVICE
+So `b*R2` on secp256k1 gains only on a busy core.
 
 | change | its own gain |
 | --- | --- |
@@ -48,8 +48,21 @@ So `b*R2` on secp256k1 gains only on a busy core. SERVICE
 | The even half comes first | An addition from 755 to 690 ns. An odd load spans two stores, and cannot be forwarded from them. With every load aligned, which gives wrong results, it took 650. |
 | A packed limb may be a sum of two products, and a linear combination is carried once | About 3% of a packed doubling or addition. |
 
-The timing test gave a t of 0.7 to 2.5 (limit 10) on the 10 subjects that use the lanes, after 30 s each, before the even half came first. FINALTIMING
+The timing test gave a t of 0.7 to 2.5 (limit 10) on the 10 subjects that use the lanes, after 30 s each, and 1.2 to 2.9 after the last change.
 The disassembly has no EVEX instruction outside the functions for AVX-512.
+
+## In the service
+
+`scripts/benchmark/degraded.sh schnorr:3000 saturate` with 4 members, in alternating runs of 4 s on a busy host. "After" is b20b8cc8 with only these changes.
+
+| | b20b8cc8 | after |
+| --- | --- | --- |
+| Schnorr at 3,000/s, ms of CPU time | 0.68, 0.66, 0.69 | 0.54, 0.50, 0.53 |
+| saturated ECDSA, the same | 6.06, 6.36, 6.29 | 5.83, 5.36, 5.32 |
+| its signatures per second | 1,044, 1,025, 1,042 | 1,023, 1,120, 1,100 |
+
+An earlier series, before the last change, had 5.79 and 5.96 ms against 4.88 and 4.95, and 1,139 and 1,094/s against 1,219 and 1,209. The rate gains less than the CPU time, and the members were idle for a larger share.
+Groups of 7 members were not measured.
 
 ## Roofline
 

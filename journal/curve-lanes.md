@@ -71,7 +71,7 @@ The Zen 5 had a load average of 140 on 32 threads. Its nodes had 2 cores, and it
 
 | option | reason |
 | --- | --- |
-| The AVX2 variant | On Zen 3, check 7 took 128 to 141 µs against the portable 159, and a base multiplication 7.7 to 9.0 against 14.4. That is about 6% of ECDSA, for a second set of kernels. |
+| The AVX2 variant | On Zen 3, check 7 took 128 to 141 µs against the portable 159, and a base multiplication 7.7 to 9.0 against 14.4. That is about 6% of ECDSA, for a second set of kernels. [Another representation](curve-avx2.md) was adopted later. |
 | A product and a sum in place of each fused multiply-add | The compiler spills around a fused one, and the stack is aligned to a vector at only 2 of 8 depths; at the others a kernel took 8 to 30% longer. Without it the packed kernels spill nothing, and Ed25519's doubling takes 70 ns at every depth instead of 64 to 85. Whole multiplications gain nothing: on a quieter host check 7 took 28.7 µs against 28.4, and `b*R2` 15.8 and 12.9 against 16.3 and 12.3. The added sums replace the spills. |
 | Inversion by divsteps | Inversions are 6% of Schnorr and 2.5% of ECDSA, and by a count of instructions it would halve them. |
 
