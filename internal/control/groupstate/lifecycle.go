@@ -60,13 +60,14 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 
 // checkKeyOwners is checkOwnerSignatures for a change of a key with owner.
 func (s *State) checkKeyOwners(request *auth.Request, owner auth.Owner) error {
-	err := ownership.VerifyOwner(request, s.Scope.ClusterID, owner)
+	rules := s.getOwnershipRules()
+	err := rules.VerifyOwner(request, s.Scope.ClusterID, owner)
 	if err == nil {
 		// No copy has another role, so this is a rejection.
 		if err := ownership.CheckFirstOwnerRole(request, s.topology, owner); err != nil {
 			return err
 		}
-		err = ownership.VerifyNewOwner(request, s.topology, owner)
+		err = rules.VerifyNewOwner(request, s.topology, owner)
 	}
 	if err != nil && (request.Operation.ProtectsOwner() || s.skipsUncoveredDenials() && !request.CoversOwnerSignatures(s.topology)) {
 		return &UnloggedDenialError{Denial: err}

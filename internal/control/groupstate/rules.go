@@ -1,6 +1,7 @@
 package groupstate
 
 import (
+	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -66,3 +67,8 @@ func (s *State) separatesCreationHistories() bool { return s.HasLatestRules() }
 
 // datesAbsencesFromFirstTick: a seat that misses the first tick has that tick's time as its Seat.ReportedAtMS, instead of none.
 func (s *State) datesAbsencesFromFirstTick() bool { return s.HasLatestRules() }
+
+// getOwnershipRules: a passkey's assertion is invalid if it has the backup state without backup eligibility.
+func (s *State) getOwnershipRules() ownership.Rules {
+	return ownership.Rules{IgnoresBackupFlags: !s.HasLatestRules()}
+}

@@ -216,7 +216,7 @@ func (s *State) checkOwnerSignatures(request *auth.Request) error {
 	if len(request.NewOwnerSignatures) == 0 {
 		return nil
 	}
-	err := s.getVerdicts().verifyOwners(request, s.Scope.ClusterID)
+	err := s.getVerdicts().verifyOwners(request, s.Scope.ClusterID, s.getOwnershipRules())
 	if err != nil && !request.CoversOwnerSignatures(s.topology) {
 		return &UnloggedDenialError{Denial: err}
 	}

@@ -71,17 +71,17 @@ func (c *verdictCache) verifyOnce(verify func() error, kind string, input ...any
 	return getVerdict()
 }
 
-func (c *verdictCache) verifyOwners(request *auth.Request, clusterID string) error {
-	return c.verifyOnce(func() error { return ownership.VerifyCreation(request, clusterID) }, "owners", request)
+func (c *verdictCache) verifyOwners(request *auth.Request, clusterID string, rules ownership.Rules) error {
+	return c.verifyOnce(func() error { return rules.VerifyCreation(request, clusterID) }, "owners", request, rules)
 }
 
-// verifySignatures fills the caches with the verdicts that need no state, and reports whether the credential's signature is valid.
+// verifySignatures fills the caches with the verdicts that need no state, under the latest rules, and reports whether the credential's signature is valid.
 func (c *verdictCache) verifySignatures(request *auth.Request, current *topology.Topology) bool {
 	if request.Authenticate(current) != nil {
 		return false
 	}
 	if route := request.GetRoute(); request.Operation == auth.CreateKey && len(request.NewOwnerSignatures) > 0 && route.NextGroup == route.Group {
-		_ = c.verifyOwners(request, current.ClusterID)
+		_ = c.verifyOwners(request, current.ClusterID, ownership.Rules{})
 	}
 	return true
 }

@@ -73,6 +73,9 @@ func (rules Rules) verifyAssertion(owner auth.Owner, statement, assertion []byte
 	} else if err != nil {
 		return err
 	}
+	if flags := parsed.Response.AuthenticatorData.Flags; flags.HasBackupState() && !flags.HasBackupEligible() && !rules.IgnoresBackupFlags {
+		return errors.New("the passkey's assertion has the backup state flag (BS) without the backup eligibility flag (BE); use another authenticator")
+	}
 	raw := &parsed.Raw.AssertionResponse
 	clientDataHash := sha256.Sum256(raw.ClientDataJSON)
 	digest := sha256.Sum256(slices.Concat(raw.AuthenticatorData, clientDataHash[:]))

@@ -18,6 +18,8 @@ var errInvalidSignature = errors.New("the signature does not match the public ke
 type Rules struct {
 	// HasStrictEncoding refuses a userHandle that is not base64url, and client data after a byte order mark.
 	HasStrictEncoding bool
+	// IgnoresBackupFlags accepts an assertion that has the backup state without backup eligibility.
+	IgnoresBackupFlags bool
 }
 
 // VerifyOwner is Rules.VerifyOwner under the current rules.
@@ -87,6 +89,8 @@ func (rules Rules) findOwner(r *auth.Request, clusterID string, owner auth.Owner
 	if len(r.OwnerSignature) == 0 {
 		return nil, newDenial("key %v has an owner, so %v requires owner_signature", r.KeyID, r.Operation)
 	}
+	// Earlier releases let such an authenticator become an owner, so it must be able to keep its key, and to transfer it.
+	rules.IgnoresBackupFlags = rules.IgnoresBackupFlags || r.Operation.HasNewOwner() || r.Operation.ProtectsOwner() || r.Operation == auth.CancelDeletion
 	signer, err := rules.findSigner(signers, r.BuildStatement(clusterID), r.OwnerSignature)
 	if err != nil {
 		if r.HasSessionCertificate() {
@@ -139,7 +143,7 @@ func CheckFirstOwnerRole(r *auth.Request, t *topology.Topology, currentOwner aut
 }
 
 // VerifyCreation checks that each of a valid creation's NewOwnerSignatures is by an owner or the recovery owner of its keys.
-func VerifyCreation(r *auth.Request, clusterID string) error {
+func (rules Rules) VerifyCreation(r *auth.Request, clusterID string) error {
 	if len(r.NewOwnerSignatures) == 0 {
 		return nil
 	}
@@ -149,7 +153,7 @@ func VerifyCreation(r *auth.Request, clusterID string) error {
 	}
 	statement := r.BuildStatement(clusterID)
 	for index, signature := range r.NewOwnerSignatures {
-		if _, err := (Rules{}).findSigner(set.ListSigners(), statement, signature); err != nil {
+		if _, err := rules.findSigner(set.ListSigners(), statement, signature); err != nil {
 			return newDenial("new_owner_signatures[%d] is no signature of this request by any element of owner: %v", index, err)
 		}
 	}

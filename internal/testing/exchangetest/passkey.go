@@ -20,6 +20,8 @@ type Passkey struct {
 	Owner auth.Owner
 	// ClientDataPrefix precedes the JSON of the client data.
 	ClientDataPrefix, UserHandle string
+	// Flags is added to the flags for the presence and the verification of the user.
+	Flags byte
 
 	key            *ecdsa.PrivateKey
 	relyingPartyID string
@@ -40,7 +42,7 @@ func (p *Passkey) BuildAssertion(statement []byte) ([]byte, error) {
 	encode, challenge := base64.RawURLEncoding.EncodeToString, sha256.Sum256(statement)
 	clientData := fmt.Appendf(nil, `%s{"type":"webauthn.get","challenge":%q,"origin":"https://%s"}`, p.ClientDataPrefix, encode(challenge[:]), p.relyingPartyID)
 	relyingPartyHash, clientDataHash := sha256.Sum256([]byte(p.relyingPartyID)), sha256.Sum256(clientData)
-	authenticatorData := append(relyingPartyHash[:], presentAndVerified, 0, 0, 0, 0)
+	authenticatorData := append(relyingPartyHash[:], presentAndVerified|p.Flags, 0, 0, 0, 0)
 	digest := sha256.Sum256(slices.Concat(authenticatorData, clientDataHash[:]))
 	signature, err := ecdsa.SignASN1(rand.Reader, p.key, digest[:])
 	return fmt.Appendf(nil, `{"clientDataJSON":%q,"authenticatorData":%q,"signature":%q,"userHandle":%q}`,

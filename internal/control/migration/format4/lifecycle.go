@@ -27,7 +27,7 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	if key.State == keyring.KeyDeleted {
 		return nil, apierror.New(apierror.KeyDeleted, "key %s is deleted", id)
 	}
-	rules := ownership.Rules{HasStrictEncoding: s.isEntryBefore(formatWithShareClaims)}
+	rules := ownership.Rules{HasStrictEncoding: s.isEntryBefore(formatWithShareClaims), IgnoresBackupFlags: true}
 	if err := rules.VerifyOwner(request, s.Scope.ClusterID, key.Owner); err != nil {
 		if request.Operation == auth.CancelRecovery && !s.isEntryBefore(formatWithShareClaims) {
 			return nil, &UnloggedDenialError{Denial: err}
