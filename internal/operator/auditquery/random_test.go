@@ -60,7 +60,7 @@ func deriveOperatorKeys(names ...string) (keys []ed25519.PrivateKey) {
 }
 
 func newModelFleet(t *testing.T, seed uint64, directory string) *modelFleet {
-	first := &topology.Topology{ClusterID: "cluster", Version: 1, Settings: topology.NewSettings(), Groups: make([]topology.Group, 2)}
+	first := &topology.Topology{ClusterID: "cluster", Version: 1, SchemaVersion: topology.SchemaVersion, Settings: topology.NewSettings(), Groups: make([]topology.Group, 2)}
 	for node := range first.GetNodeCount() {
 		*first.GetMember(node) = topology.Member{PeerAddress: "peer.invalid:1", APIAddress: "api.invalid:1"}
 	}
