@@ -28,10 +28,10 @@ func TestAssertionVerdictsAreThoseOfTheLogFormat(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(line), &verdict))
 		request := &auth.Request{Operation: auth.Sign, RequestID: "r1", OwnerSignature: []byte(verdict.Assertion)}
 		require.NoError(t, auth.Owner(verdict.Owner).Validate(), verdict.Name)
-		err := ownership.Rules{HasStrictEncoding: true}.VerifyOwner(request, clusterID, verdict.Owner)
+		err := ownership.Rules{HasStrictEncoding: true, IgnoresBackupFlags: true}.VerifyOwner(request, clusterID, verdict.Owner)
 		assert.Equal(t, verdict.IsAccepted, err == nil, "%s: %v", verdict.Name, err)
 		isAcceptedFromFormat4 := verdict.Name == "byte order mark" || verdict.Name == "response: invalid userHandle"
-		err = ownership.VerifyOwner(request, clusterID, verdict.Owner)
+		err = ownership.Rules{IgnoresBackupFlags: true}.VerifyOwner(request, clusterID, verdict.Owner)
 		assert.Equal(t, verdict.IsAccepted || isAcceptedFromFormat4, err == nil, "%s in format 4: %v", verdict.Name, err)
 		counts[verdict.IsAccepted]++
 	}
