@@ -13,6 +13,9 @@ import (
 // VersionField is the field of the only Change of a version that has no other.
 const VersionField = "version"
 
+// schemaWithCoveredRevocations is the first SchemaVersion whose bodies have CoveredRevocations.
+const schemaWithCoveredRevocations = 4
+
 // Change is a Difference with the order that has made it. Its JSON form is part of a line of the audit log.
 type Change struct {
 	Version         uint64 `json:"topology_version"`
@@ -29,6 +32,8 @@ type Cause struct {
 	// IsSummary marks the net effect of unseen orders. LastApprovers have approved the later order that showed it to the holder, if one did.
 	IsSummary     bool     `json:"summary,omitempty"`
 	LastApprovers []string `json:"last_approvers,omitempty"`
+	// IsRefused marks a summary that undoes a replace order or a withdrawal which the holder had stored, and the log has not taken.
+	IsRefused bool `json:"refused,omitempty"`
 }
 
 // changeList leads from one topology to a document, one order at a time.
@@ -37,6 +42,8 @@ type changeList struct {
 	// reached is a copy that has the effect of changes.
 	reached *Topology
 	changes []Change
+	// hasHeldPrevious is the argument of ListChanges.
+	hasHeldPrevious bool
 }
 
 // ListChanges returns the changes that s adds to previous, and the topology that they lead to. That is s.Topology itself unless s lacks something.
@@ -44,7 +51,7 @@ type changeList struct {
 // A holder that has started from an older disk lacks orders that nobody has undone. So what s lacks counts as a change only if s has a later
 // body, or if hasHeldPrevious says that the holder has gone from previous to s.
 func (s *Signed) ListChanges(previous *Topology, hasHeldPrevious bool) ([]Change, *Topology) {
-	list := changeList{Signed: s, reached: previous.Clone()}
+	list := changeList{Signed: s, reached: previous.Clone(), hasHeldPrevious: hasHeldPrevious}
 	hasLaterBody := s.getApprovedVersion() > previous.Version
 	if hasLaterBody {
 		list.addBody()
@@ -55,7 +62,10 @@ func (s *Signed) ListChanges(previous *Topology, hasHeldPrevious bool) ([]Change
 	if !hasLaterBody && !hasHeldPrevious && (len(rest) > 0 || s.Version < list.reached.Version) {
 		return list.changes, list.reached
 	}
-	list.addDifferences(list.reached.Version, s.Version, Cause{IsSummary: true}, rest...)
+	refusedPrefixes := list.listRefusedPrefixes(list.reached, s.Topology)
+	for _, difference := range rest {
+		list.addDifferences(list.reached.Version, s.Version, Cause{IsSummary: true, IsRefused: refusedPrefixes[difference.getPrefix()]}, difference)
+	}
 	return list.changes, s.Topology
 }
 
@@ -111,7 +121,8 @@ func (l *changeList) addBody() {
 				continue
 			}
 			cause := summary
-			if !slices.Contains(l.CoveredRevocations, credential.ID) {
+			// A body of an earlier release does not say whether a single operator has revoked it.
+			if l.SchemaVersion >= schemaWithCoveredRevocations && !slices.Contains(l.CoveredRevocations, credential.ID) {
 				// A single operator may have revoked it concurrently, so the removal has that identity.
 				cause = l.identifyRemoval(&credential, approvers)
 			}
@@ -119,10 +130,12 @@ func (l *changeList) addBody() {
 			previous.RemoveCredentials(credential.ID)
 		}
 	}
-	coveredPrefixes := listCoveredPrefixes(previous, l.reached)
+	coveredPrefixes, refusedPrefixes := listCoveredPrefixes(previous, l.reached), l.listRefusedPrefixes(previous, l.reached)
 	for _, difference := range ListDifferences(previous, l.reached) {
 		cause := own
-		if parts := strings.SplitAfterN(difference.Field, ".", 3); len(parts) == 3 && coveredPrefixes[parts[0]+parts[1]] {
+		if prefix := difference.getPrefix(); refusedPrefixes[prefix] {
+			cause = Cause{IsSummary: true, IsRefused: true}
+		} else if coveredPrefixes[prefix] {
 			cause = summary
 		}
 		l.addDifferences(previousVersion, version, cause, difference)
@@ -132,7 +145,26 @@ func (l *changeList) addBody() {
 	}
 }
 
-// listCoveredPrefixes returns the start of Difference.Field for each node and group for which body has other orders than previous.
+// getPrefix returns the start of Field that names a node or a group, or "".
+func (d *Difference) getPrefix() string {
+	if parts := strings.SplitAfterN(d.Field, ".", 3); len(parts) == 3 {
+		return parts[0] + parts[1]
+	}
+	return ""
+}
+
+// listRefusedPrefixes returns the prefix of each node whose replace order is earlier in next. A running member drops only an order that its log refuses.
+func (l *changeList) listRefusedPrefixes(previous, next *Topology) map[string]bool {
+	prefixes := map[string]bool{}
+	for node := range min(previous.GetNodeCount(), next.GetNodeCount()) {
+		if l.hasHeldPrevious && compareReplacements(next.GetMember(node).Replacement, previous.GetMember(node).Replacement) < 0 {
+			prefixes[fmt.Sprintf("nodes.%d.", node)] = true
+		}
+	}
+	return prefixes
+}
+
+// listCoveredPrefixes returns the prefix of each node and group for which body has other orders than previous, and than those that it gives itself.
 func listCoveredPrefixes(previous, body *Topology) map[string]bool {
 	prefixes := map[string]bool{}
 	// The releases without a root had no orders for single groups.
@@ -146,9 +178,13 @@ func listCoveredPrefixes(previous, body *Topology) map[string]bool {
 			prefixes[fmt.Sprintf("groups.%d.", number)] = true
 		}
 		for index := range seat.Full.All() {
-			was, is := &before.Members[index], &after.Members[index]
-			if compareReplacements(was.Replacement, is.Replacement) != 0 || was.AdmissionSerial != is.AdmissionSerial || was.IntactSerial != is.IntactSerial {
-				prefixes[fmt.Sprintf("nodes.%d.", GetNodeNumber(number, index))] = true
+			was, is, node := &before.Members[index], &after.Members[index], GetNodeNumber(number, index)
+			hasOrder := compareReplacements(was.Replacement, is.Replacement) != 0 || was.AdmissionSerial != is.AdmissionSerial
+			if slices.Contains(body.ReplacedNodes, node) {
+				hasOrder = is.Replacement.Serial > was.Replacement.Serial+1 || was.ReadmitSerial != is.ReadmitSerial
+			}
+			if hasOrder || was.IntactSerial != is.IntactSerial {
+				prefixes[fmt.Sprintf("nodes.%d.", node)] = true
 			}
 		}
 	}

@@ -143,6 +143,12 @@ func (r *Review) verifyDraft() error {
 			return fmt.Errorf("invalid draft: group %d: %w", number, err)
 		}
 	}
+	// The audit log names the approvers for these replacements, so they must see each as a change.
+	for _, node := range draft.ReplacedNodes {
+		if node < 0 || node >= min(draft.GetNodeCount(), r.Base.GetNodeCount()) || draft.GetMember(node).Replacement == r.Base.GetMember(node).Replacement {
+			return fmt.Errorf("invalid draft: replaced_nodes has node %d, which the draft does not replace", node)
+		}
+	}
 	if draft.CACertificates != base.CACertificates && !isCanonicalPEM(draft.CACertificates) {
 		return errors.New("invalid draft: ca_certificates is not one or more PEM certificates without other text")
 	}

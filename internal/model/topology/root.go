@@ -30,7 +30,7 @@ var ErrConflict = errors.New("does not succeed the present version")
 func (s *Signed) DraftSuccessor() *Topology {
 	next := s.Clone()
 	next.Version, next.Parent, next.Ancestors, next.Transfers = s.getLastRevocationVersion()+1, s.ApprovedID, nil, nil
-	next.CoveredRevocations = s.ListRevocations()
+	next.CoveredRevocations, next.ReplacedNodes = s.ListRevocations(), nil
 	for i := range next.Groups {
 		next.Groups[i].KeyRestore, next.Groups[i].KeyImport = nil, nil
 	}

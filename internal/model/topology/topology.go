@@ -46,6 +46,8 @@ type Topology struct {
 	// CoveredRevocations has the IDs of the credentials that single operators have revoked since Parent. Only the audit log reads it.
 	// It is nil up to release 82e9f125. Clones share it.
 	CoveredRevocations []string `json:"covered_revocations,omitempty"`
+	// ReplacedNodes has the nodes whose replace orders this version gives itself, because their group is lost. Only the audit log reads it. Clones share it.
+	ReplacedNodes []int `json:"replaced_nodes,omitempty"`
 	// StatusKey is the operator directory's key. It may read the status as AdminCredentialID
 	// after that credential is revoked, because orders depend on the status.
 	StatusKey roster.Key `json:"status_key,omitzero"`

@@ -3,6 +3,9 @@ package auditquery
 import (
 	"encoding/json/v2"
 	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // Releases up to 82e9f125 wrote no order_id, and marked no summary. This file infers both from the other lines.
@@ -33,8 +36,32 @@ func markEarlierSummaries(all []*orderLine) {
 		isCovered := l.PreviousVersion < l.Version &&
 			slices.ContainsFunc(orderVersions[computeDigest(l.Field, l.New)], func(version uint64) bool { return l.PreviousVersion <= version && version <= l.Version })
 		if l.isOfEarlierRelease() && (isSummary[l] || isCovered) {
-			l.IsSummary, l.Approvers, l.LastApprovers = true, nil, l.Approvers
-			l.line.Fields, _ = json.Marshal(&l.orderFields) // The fields have been decoded.
+			l.convertToSummary()
+		}
+	}
+}
+
+func (l *orderLine) convertToSummary() {
+	l.IsSummary, l.Approvers, l.LastApprovers = true, nil, l.Approvers
+	l.line.Fields, _ = json.Marshal(&l.orderFields) // The fields have been decoded.
+}
+
+// markUncertainRemovals marks the removal of a credential by a version that may only cover a single operator's revocation. Such a
+// revocation succeeds once 4 members of each group have it, so the version has made the removal if 4 members of one group have the line.
+func markUncertainRemovals(all []*orderLine) {
+	for _, l := range all {
+		// A revocation raises the version by 1, and a body skips that number.
+		if !l.isOfEarlierRelease() || !l.isRemoval() || len(l.Approvers) == 0 || l.Version <= l.PreviousVersion+1 {
+			continue
+		}
+		witnesses, hasQuorum := map[uint16]seat.Set{}, false
+		for _, location := range l.copies {
+			group, index := topology.LocateNode(max(location.node, 0))
+			witnesses[group] = witnesses[group].With(index)
+			hasQuorum = hasQuorum || witnesses[group].GetSize() >= seat.Threshold
+		}
+		if !hasQuorum {
+			l.convertToSummary()
 		}
 	}
 }

@@ -25,6 +25,7 @@ type orderFields struct {
 	Approvers       []string       `json:"approvers,omitzero"`
 	IsSummary       bool           `json:"summary,omitzero"`
 	LastApprovers   []string       `json:"last_approvers,omitzero"`
+	IsRefused       bool           `json:"refused,omitzero"`
 }
 
 // orderLine stands for all lines with its fields, and has the time of the earliest.
@@ -37,6 +38,7 @@ type orderLine struct {
 // lineCopy locates a line. A restart can repeat one, with the same sequence.
 type lineCopy struct {
 	directory string
+	node      int
 	sequence  uint64
 	time      time.Time
 }
@@ -79,7 +81,7 @@ func (h *orderHistory) addLine(directory string, text []byte) {
 	} else if next.Time.Before(joined.line.Time) {
 		joined.line.Time = next.Time
 	}
-	joined.copies = append(joined.copies, lineCopy{directory, next.Sequence, next.Time})
+	joined.copies = append(joined.copies, lineCopy{directory, next.Node, next.Sequence, next.Time})
 }
 
 func compareLines(a, b line) int {
@@ -93,6 +95,7 @@ func (h *orderHistory) buildSeries() *series {
 	markEarlierSummaries(all)
 	h.reportMissingOrders(all)
 	all = removeLaterRemovals(all)
+	markUncertainRemovals(all)
 	earlierLines := selectEarlierLines(all)
 	lines := slices.Concat(earlierLines, selectIdentifiedLines(all), h.selectSummaries(all))
 	slices.SortFunc(lines, compareLines)
@@ -145,7 +148,7 @@ func selectIdentifiedLines(all []*orderLine) (selected []line) {
 	return selected
 }
 
-// selectSummaries returns those with a value that no order and no earlier summary has set.
+// selectSummaries returns those with a value that no order and no earlier summary has set, and each refusal once.
 func (h *orderHistory) selectSummaries(all []*orderLine) (selected []line) {
 	isSet := map[digest]bool{}
 	addValues := func(l *orderLine) (isNew bool) {
@@ -162,7 +165,11 @@ func (h *orderHistory) selectSummaries(all []*orderLine) (selected []line) {
 		}
 	}
 	for _, l := range all {
-		if l.IsSummary && l.Field != topology.VersionField && addValues(l) {
+		if l.IsRefused {
+			if id := computeDigest(l.Field, l.Old, l.New); !isSet[id] {
+				selected, isSet[id] = append(selected, l.line), true
+			}
+		} else if l.IsSummary && l.Field != topology.VersionField && addValues(l) {
 			h.query.reportGap(time.Time{}, l.line.Time, "no file has the order that changed %s", l.Field)
 			selected = append(selected, l.line)
 		}

@@ -155,7 +155,14 @@ func (o *Operator) collectOrders(giveOrders func() error) ([]topology.Order, err
 func (o *Operator) ReplaceLostGroups(giveOrders func() error) error {
 	orders, err := o.collectOrders(giveOrders)
 	o.Confirmation = ordering.Confirmation{}
-	return o.updateTopology(func(*topology.Topology) error { return err }, orders...)
+	return o.updateTopology(func(next *topology.Topology) error {
+		for _, order := range orders {
+			if order.Kind == topology.OrderReplacement {
+				next.ReplacedNodes = append(next.ReplacedNodes, order.GetNode())
+			}
+		}
+		return err
+	}, orders...)
 }
 
 // updateOrders signs the orders for the changes that change makes to nodes, or to Confirmation.Groups.
