@@ -117,12 +117,15 @@ func TestConflictAfterARefutedOneSuspendsALaterDeletion(t *testing.T) {
 	f.requireDelayCancelledByOrder()
 }
 
-func TestRepeatedClaimsBesideFiveMembersSuspendNoLaterDeletion(t *testing.T) {
+// The second claim may be that of a second fork. Without one, a later deletion completes.
+func TestEachClaimBesideFiveMembersSuspendsALaterDeletion(t *testing.T) {
 	f := newFixture(t, testScope)
 	f.requireCommands(f.buildConflictTick())
 	f.runTicks(time.Minute, five)
 	f.requireCommands(f.buildDeletion(f.keyID))
 	f.requireCommands(f.buildConflictTick())
+	f.requireDelayPending(five)
+	f.requireCommands(f.buildKeyRequest(auth.CancelDeletion), f.buildDeletion(f.keyID))
 	f.runTicks(2*day, five)
 	require.Equal(t, keyring.KeyDeleted, f.getKey().State)
 }
@@ -132,7 +135,6 @@ func TestDeletionThatIsScheduledAgainAfterAConflictCompletes(t *testing.T) {
 	f.requireCommands(f.buildDeletion(f.keyID))
 	f.requireCommands(f.buildConflictTick())
 	f.requireCommands(f.buildKeyRequest(auth.CancelDeletion), f.buildDeletion(f.keyID))
-	f.requireCommands(f.buildConflictTick())
 	f.requireCommands(f.buildErasureOrder())
 	f.runTicks(2*day, five)
 	require.Equal(t, keyring.KeyDeleted, f.getKey().State)
