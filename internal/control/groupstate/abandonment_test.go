@@ -152,6 +152,11 @@ func TestDeletionThatIsScheduledAfterTheOrderCompletes(t *testing.T) {
 		f.requireCommands(f.buildKeyRequest(auth.CancelDeletion))
 		f.requireCommands(f.buildDeletion(f.keyID))
 		f.requireCommands(buildLoss(f))
+		// The conflict may be a second fork, until 6 members refute it.
+		if name == "conflict" {
+			f.requireDelayPending(five)
+			f.requireCommands(f.buildTick(five.With(5)))
+		}
 		f.runTicks(2*day, five)
 		require.Equal(t, keyring.KeyDeleted, f.getKey().State, name)
 	}
