@@ -138,7 +138,6 @@ func addElement[Key comparable](set map[Key]bool, key Key) map[Key]bool {
 // observeReturns precedes the other effects of a tick. A member that reports the order's entry has followed this log from a prefix of it.
 func (s *State) observeReturns(reports []Report) {
 	a := &s.Abandonment
-	var returned seat.Set
 	for _, report := range reports {
 		if report.HasConflict {
 			s.holdEveryShard()
@@ -146,12 +145,9 @@ func (s *State) observeReturns(reports []Report) {
 		if report.WasRolledBack && a.Awaited.Has(report.Seat) {
 			s.recordLoss()
 		}
-		if report.SettledIndex >= a.Index {
-			returned = returned.With(report.Seat)
-		}
 	}
-	s.endWait(returned)
-	s.observeFollowers(reports)
+	s.endWait(listFollowers(reports, a.Index))
+	s.observeConflict(reports)
 	if s.TimeMS-a.CancelledAtMS > cancellationReportDuration.Milliseconds() {
 		a.Cancelled, a.CancelledAtMS = nil, 0
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // The last reporter claims the first conflict. After the delay has begun, seat 3 reports a second, whose other branch may have acknowledged a cancellation.
@@ -33,10 +32,33 @@ func TestSecondForkSuspendsALaterDelay(t *testing.T) {
 				f.requireCommands(f.buildFlaggedTick(five.Without(4), setConflict))
 				f.runTicks(10*day, five)
 				key := f.getKey()
-				testenv.ExpectFailure(t, "A second fork suspends no deletion or recovery", func(t require.TestingT) {
-					require.Equal(t, [2]any{pending.State, pending.Owner}, [2]any{key.State, key.Owner})
-				})
+				require.Equal(t, [2]any{pending.State, pending.Owner}, [2]any{key.State, key.Owner})
+				f.requireDelayCancelledByOrder()
 			})
 		}
+	}
+}
+
+func TestSecondForkSuspendsADeletionWhileAnOrderAwaitsSeats(t *testing.T) {
+	f := newFixture(t, testScope)
+	f.abandonSeats(f.State.Index)
+	f.requireCommands(f.buildDeletion(f.keyID))
+	f.requireCommands(f.buildConflictTick())
+	f.requireDelayPending(five)
+}
+
+// Each tick follows a new deletion, and every other one lacks the sixth report.
+func TestContinuousFalseClaimSuspendsDeletionsOnlyInTicksOfFiveMembers(t *testing.T) {
+	f := newFixture(t, testScope)
+	applyTick := func(reporters seat.Set) {
+		f.advanceClocks(time.Second.Milliseconds())
+		f.requireCommands(f.buildFlaggedTick(reporters, func(report *groupstate.Report) { report.HasConflict = true }))
+	}
+	applyTick(seat.Full)
+	f.requireCommands(f.buildDeletion(f.keyID))
+	for _, reporters := range []seat.Set{seat.Full, five, five.With(5), five.With(6), five, five, seat.Full} {
+		f.requireCommands(f.buildKeyRequest(auth.CancelDeletion), f.buildDeletion(f.keyID))
+		applyTick(reporters)
+		require.Equal(t, reporters == five, len(f.State.Conflict.Suspended) > 0)
 	}
 }

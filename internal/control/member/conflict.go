@@ -15,10 +15,22 @@ func (h host) GetDismissedSeats() seat.Set {
 	})
 }
 
-// recordConflict stores that a peer has claimed another branch, until the log holds every erasure.
+// conflictClaims is what recordConflict remembers between its calls.
+type conflictClaims struct {
+	peers seat.Set
+	// tickIndex is the last tick before the newest claim. It is not stored, so it starts as the last tick before the member's start.
+	tickIndex uint64
+}
+
+// recordConflict stores that a peer has begun to claim another branch, until a later tick reports a conflict.
 // A conflict can halt the log before a tick reports it, and the remedy removes that peer.
 func (m *Member) recordConflict() {
-	isPending := !m.state.IsEveryShardHeld() && (m.hasUnloggedConflict() || m.getForkedPeers() != 0)
+	claims, peers := &m.conflictClaims, m.getForkedPeers()
+	isNew := peers&^claims.peers != 0 || peers != 0 && !m.state.IsEveryShardHeld()
+	if claims.peers = peers; isNew {
+		claims.tickIndex = m.state.TickIndex
+	}
+	isPending := isNew || m.hasUnloggedConflict() && m.state.Conflict.ReportIndex <= claims.tickIndex
 	switch {
 	case isPending == m.hasUnloggedConflict():
 	case isPending:

@@ -100,6 +100,7 @@ type Member struct {
 
 // replica is the part of a member that exists only while its disk is intact.
 type replica struct {
+	conflictClaims conflictClaims
 	// state is applier.State.
 	state      *groupstate.State
 	applier    *migration.Applier
@@ -208,6 +209,7 @@ func (m *Member) startReplica(loaded *snapshot.Loaded) {
 	for state.Index < m.store.GetCertifiedIndex() {
 		m.applyToState(true)
 	}
+	m.conflictClaims.tickIndex = state.TickIndex
 	for number := range state.Shards {
 		m.config.Ring.SetKeys(state.GetShardKeys(uint32(number)))
 	}
