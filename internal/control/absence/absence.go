@@ -102,6 +102,11 @@ func (t *Tracker) IsAdmitted(index seat.Index) bool {
 	return t.isWithin(t.computeAge(index), t.seats[index].limit)
 }
 
+// HasEvidence reports whether there is evidence of a seat, of any age.
+func (t *Tracker) HasEvidence(index seat.Index) bool {
+	return t.seats[index].clockMS != 0 || t.computeAge(index) < unknownAge
+}
+
 // IsSettled reports whether the peers have had the time to send the evidence that this member missed in a stop, a pause or a catch-up.
 func (t *Tracker) IsSettled() bool {
 	now := t.clock.GetUptime()

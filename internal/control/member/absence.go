@@ -100,13 +100,23 @@ func (m *Member) advanceAbsences() {
 		if m.peers.isReachable(i) && m.peers.rows[i].State == StateCurrent {
 			m.authority.returnedSerials[i] = m.topology.getOrders(i).ReadmitSerial
 		}
-		if m.state.TickIndex == 0 || m.state.Seats[i].IsVacant {
+		if m.state.Seats[i].IsVacant || m.state.TickIndex == 0 && m.awaitsFirstStart(i) {
 			tracker.AddPresence(i)
 		}
 	}
 	if record := tracker.TakeRecord(); record != nil {
 		m.store.PutRow(grouplog.TableLocal, rowEvidence, record)
 	}
+}
+
+// awaitsFirstStart reports whether a member without a tick renews the evidence of a seat, because a new group's members start at different times.
+// Once its log has an entry, the others may have a tick. It then needs its peers' word for itself, and vouches for them only while it has that.
+func (m *Member) awaitsFirstStart(index seat.Index) bool {
+	own, tracker, isLogEmpty := m.config.Seat, m.authority.absences, m.store.GetLastIndex() == 0
+	if index == own {
+		return isLogEmpty && (tracker.IsAdmitted(own) || !tracker.HasEvidence(own))
+	}
+	return isLogEmpty || tracker.IsAdmitted(own)
 }
 
 // buildPresence returns the part of a heartbeat that is the same for every peer.

@@ -8,10 +8,8 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
-// A member without a tick renews the evidence of every seat, also its own.
 func TestMemberThatStoppedBeforeTheFirstTickDoesNotAdmitItself(t *testing.T) {
 	c := newCluster(t, expirySettings)
 	absent, peer := c.Nodes[6], c.Nodes[0]
@@ -33,5 +31,5 @@ func TestMemberThatStoppedBeforeTheFirstTickDoesNotAdmitItself(t *testing.T) {
 	require.Equal(t, member.StateExpired, absent.GetState())
 	require.Equal(t, member.StateExpired, peer.GetStatus().Seats[absent.Seat].State)
 	require.True(t, hasAlert(peer, member.AlertMemberExpired))
-	testenv.ExpectFailure(t, "A member that stopped before the first tick admits itself", func(t require.TestingT) { require.False(t, admitsItself) })
+	require.False(t, admitsItself)
 }
