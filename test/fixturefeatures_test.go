@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -64,7 +65,7 @@ func (c *cluster) createKeyWithRevokedSessions() fixtureKey {
 	key := c.createFixtureKey(keyid.Ed25519, ownerKey)
 	_, err := c.sdk.RevokeSessions(c.ctx, key.ID, ownerKey)
 	require.NoError(c.t, err)
-	key.SessionGeneration = c.delegateFixtureKey(key).Generation
+	key.SessionGeneration, key.SessionReadAt = c.delegateFixtureKey(key).Generation, time.Now()
 	require.NotEmpty(c.t, key.SessionGeneration)
 	return key
 }
@@ -85,7 +86,6 @@ func (c *cluster) checkFixtureSessions(keys []fixtureKey) {
 			continue
 		}
 		certificate := c.delegateFixtureKey(key)
-		require.Equal(c.t, key.SessionGeneration, certificate.Generation)
 		newSigner := func() crypto.Signer {
 			require.NoError(c.t, certificate.SignAsOwner(c.loadTopology().ClusterID, c.parseKeyID(key.Key), c.parseOwnerKey(key)))
 			signer, err := client.NewSessionSigner(certificate.Encode(), fixtureSessionKey)
@@ -93,6 +93,15 @@ func (c *cluster) checkFixtureSessions(keys []fixtureKey) {
 			return signer
 		}
 		c.waitForSignature(c.sdk, key.Key, newSigner())
+		certificate.Generation = key.SessionGeneration
+		c.waitUntil(func() error {
+			_, err := c.signWithOptions(c.sdk, key.Key, client.SignOptions{Owner: newSigner()})
+			// Signers give this reason only for a generation that they know.
+			if isOld := !key.SessionReadAt.IsZero() && time.Since(key.SessionReadAt) > 29*24*time.Hour; isOld && err != nil && strings.Contains(err.Error(), "had its session_generation") {
+				return nil
+			}
+			return err
+		})
 		certificate.Generation = nil
 		c.waitForSignErrorWithOwner(c.sdk, key.Key, newSigner(), client.CodePermissionDenied)
 	}

@@ -44,6 +44,8 @@ type Key struct {
 	OwnerKey []byte
 	// SessionGeneration is empty unless the key's sessions were revoked.
 	SessionGeneration []byte
+	// SessionReadAt is zero before format 6, from which on a generation serves for 30 days.
+	SessionReadAt time.Time `json:",omitzero"`
 }
 
 // Orders describes the effect of the operator's orders.
