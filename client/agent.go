@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
@@ -17,8 +19,9 @@ import (
 // EnableKey, ScheduleDeletion, CancelDeletion, SetOwner, StartRecovery, CancelRecovery and RevokeSessions of KeyService.
 type Agent struct {
 	updateHandler
-	client         *Client
-	maxCreateCount uint32
+	client             *Client
+	maxCreateCount     uint32
+	sessionGenerations *lru.Cache[sessionDraft, []byte]
 }
 
 type updateHandler = apiwire.UpdateHandler
@@ -26,6 +29,7 @@ type updateHandler = apiwire.UpdateHandler
 // NewAgent returns an Agent that works until c is closed, and creates up to maxCreateCount keys per call.
 func (c *Client) NewAgent(maxCreateCount uint32) *Agent {
 	a := &Agent{client: c, maxCreateCount: maxCreateCount}
+	a.sessionGenerations, _ = lru.New[sessionDraft, []byte](maxSessionDraftCount) // The size is positive.
 	a.updateHandler = a.updateKey
 	return a
 }

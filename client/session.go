@@ -17,13 +17,12 @@ import (
 // MaxSessionLifetime bounds the time from Delegate to the expiry of its certificate.
 const MaxSessionLifetime = auth.MaxSessionLifetime
 
-// sessionClockMargin is the offset by which the client's clock may be ahead of the members', as for a request.
-// Members refuse an expiry beyond MaxSessionLifetime by their own clocks.
-const sessionClockMargin = 150 * time.Second
+// sessionMargin covers the age of a key's generation, from which members count MaxSessionLifetime, and the offset of the client's clock.
+const sessionMargin = auth.SessionBeaconPeriod + 5*time.Minute
 
 // Delegate returns a certificate with which a session key signs in place of owner, until expiresAt or RevokeSessions. The session
 // key can change nothing. sessionPublicKey is a result of EncodeOwner for an Ed25519 or P-256 key. The call needs the role read, and stores nothing.
-// The certificate ends at least 150 s before MaxSessionLifetime has passed.
+// The certificate ends at least 55 minutes before MaxSessionLifetime has passed.
 func (c *Client) Delegate(ctx context.Context, keyID string, owner crypto.Signer, sessionPublicKey []byte, expiresAt time.Time) ([]byte, error) {
 	element, err := getSignerOwner(owner)
 	if err != nil {
@@ -36,7 +35,7 @@ func (c *Client) Delegate(ctx context.Context, keyID string, owner crypto.Signer
 	if set, _ := DecodeOwnerSet(key.Owner); !auth.ContainsOwner(set.Owners, element) {
 		return nil, apierror.New(apierror.PermissionDenied, "the signer is missing, or is no current owner of key %s", keyID)
 	}
-	certificate.ExpiresAtMS = min(certificate.ExpiresAtMS, time.Now().Add(MaxSessionLifetime-sessionClockMargin).UnixMilli())
+	certificate.ExpiresAtMS = min(certificate.ExpiresAtMS, time.Now().Add(MaxSessionLifetime-sessionMargin).UnixMilli())
 	id, _ := keyid.Parse(keyID) // draftCertificate has parsed it.
 	if err := certificate.SignAsOwner(c.topology.Load().ClusterID, id, owner); err != nil {
 		return nil, fmt.Errorf("the owner key did not sign the certificate: %w", err)

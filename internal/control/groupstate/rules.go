@@ -72,3 +72,6 @@ func (s *State) datesAbsencesFromFirstTick() bool { return s.HasLatestRules() }
 func (s *State) getOwnershipRules() ownership.Rules {
 	return ownership.Rules{IgnoresBackupFlags: !s.HasLatestRules()}
 }
+
+// datesSessions: ticks add to SessionBeacons.
+func (s *State) datesSessions() bool { return s.HasLatestRules() }

@@ -202,7 +202,8 @@ type State struct {
 	SessionAnchor keyring.SessionAnchor `cbor:"240,keyasint,omitzero"`
 	Conflict      Conflict              `cbor:"600,keyasint,omitzero"`
 	// LaterExpiries is indexed like RequestHistories. It holds the ranges above RequestHistory.LatestExpiryMS, in ascending order.
-	LaterExpiries map[string][]ExpiryRange `cbor:"601,keyasint,omitempty"`
+	LaterExpiries  map[string][]ExpiryRange `cbor:"601,keyasint,omitempty"`
+	SessionBeacons *keyring.SessionBeacons  `cbor:"610,keyasint,omitempty"`
 
 	// entryAnchor belongs to the entry that is being applied.
 	entryAnchor keyring.SessionAnchor
@@ -273,7 +274,7 @@ func (s *State) GetShardKeys(number uint32) *keyring.ShardKeys {
 	return &keyring.ShardKeys{
 		Group: s.Scope.Group, Shard: number, Curve: shard.Curve, Epoch: shard.Epoch,
 		PublicKeys: shard.PublicKeys, ChainSeed: shard.ChainSeed, Slots: shard.Slots.Clip(), Recoveries: shard.Recoveries,
-		Bindings: slices.Clip(shard.Bindings), Cache: shard.keyCache, SessionAnchor: s.SessionAnchor,
+		Bindings: slices.Clip(shard.Bindings), Cache: shard.keyCache, SessionAnchor: s.SessionAnchor, SessionBeacons: s.SessionBeacons,
 		Replacements: keyring.Replacements{Serials: s.Roster.Serials, Epochs: shard.ReplacedEpochs},
 	}
 }

@@ -146,6 +146,9 @@ func (s *State) advanceDelays(sortedClocks []int64) {
 		s.postponeLateDeletions(latestMS)
 		s.advanceRecoveries(earliestMS, latestMS)
 		s.completeDeletions(earliestMS)
+		if s.datesSessions() {
+			s.SessionBeacons = s.SessionBeacons.AddBeacon(s.entryAnchor, earliestMS)
+		}
 	}
 }
 

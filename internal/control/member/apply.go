@@ -57,6 +57,7 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		m.shareStore.ObserveRecord(number, false)
 	}
 	if effects.HasTick {
+		m.config.Ring.SetSessionBeacons(m.state.SessionBeacons)
 		m.groupClock.ObserveTick(m.getUptime())
 		m.hasAppliedTick = true
 		m.addTick(m.authority.absences)

@@ -210,6 +210,7 @@ func (m *Member) startReplica(loaded *snapshot.Loaded) {
 		m.applyToState(true)
 	}
 	m.conflictClaims.tickIndex = state.TickIndex
+	m.config.Ring.SetSessionBeacons(state.SessionBeacons)
 	for number := range state.Shards {
 		m.config.Ring.SetKeys(state.GetShardKeys(uint32(number)))
 	}

@@ -13,6 +13,8 @@ import (
 const (
 	// MaxSessionLifetime bounds how far in the future a session certificate may expire.
 	MaxSessionLifetime = 30 * 24 * time.Hour
+	// SessionBeaconPeriod is the time for which a key's record has one session generation.
+	SessionBeaconPeriod = 50 * time.Minute
 	// SessionGenerationSize is the size of a key's session generation, unless that is empty.
 	SessionGenerationSize = 16
 
@@ -93,4 +95,12 @@ func (r *Request) getMaxOwnerSignatureSize() int {
 		return maxSessionSignatureSize
 	}
 	return maxAssertionSize
+}
+
+// SessionLimits holds the Unix times that follow from the generation of a certificate.
+type SessionLimits struct {
+	// LastExpiryMS is the latest expiry that is not postdated.
+	LastExpiryMS int64
+	// EndMS is MaxSessionLifetime after the earliest time at which the owner can have signed.
+	EndMS int64
 }

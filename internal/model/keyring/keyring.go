@@ -61,6 +61,7 @@ type shardShares struct {
 type Ring struct {
 	peerKeys        atomic.Pointer[[seat.Count]roster.Key]
 	areSessionsHeld atomic.Bool
+	sessionBeacons  atomic.Pointer[SessionBeacons]
 
 	mutex            sync.RWMutex
 	keys             map[uint32]*ShardKeys
@@ -94,7 +95,9 @@ func (r *Ring) FindKey(id keyid.ID) (Key, error) {
 	r.mutex.RLock()
 	keys := r.keys[id.Shard]
 	r.mutex.RUnlock()
-	return keys.FindKey(id)
+	key, err := keys.FindKey(id)
+	key.sessionBeacons = r.sessionBeacons.Load()
+	return key, err
 }
 
 // ListKeys returns up to limit keys in order of shard and Key.Index, starting at the given position.
@@ -114,7 +117,9 @@ func (r *Ring) ListKeys(firstShard uint32, firstIndex, limit int, namespaces ...
 		}
 		for index := firstIndex; shard != nil && index < shard.Slots.Len() && len(keys) < limit; index++ {
 			if len(namespaces) == 0 || shard.Slots.IsInNamespaces(index, isListed) {
-				keys = append(keys, shard.GetKey(index))
+				key := shard.GetKey(index)
+				key.sessionBeacons = r.sessionBeacons.Load()
+				keys = append(keys, key)
 			}
 		}
 	}
@@ -189,6 +194,9 @@ func (r *Ring) SetUnproven(isUnproven bool) { r.applyChange(func() { r.isUnprove
 
 // SetSessionsHeld publishes whether the member has a recovery order whose entry has yet to end all sessions.
 func (r *Ring) SetSessionsHeld(areHeld bool) { r.areSessionsHeld.Store(areHeld) }
+
+// SetSessionBeacons publishes those of the certified log.
+func (r *Ring) SetSessionBeacons(beacons *SessionBeacons) { r.sessionBeacons.Store(beacons) }
 
 // AreSessionsHeld reports whether no session key may sign, because the records may lack its revocation.
 func (r *Ring) AreSessionsHeld() bool { return r.areSessionsHeld.Load() }

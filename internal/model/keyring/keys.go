@@ -1,8 +1,6 @@
 package keyring
 
 import (
-	"crypto/sha256"
-	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
@@ -51,6 +49,8 @@ type ShardKeys struct {
 	Cache      []CachedKey
 	// SessionAnchor is the log's hash at the group's last recovery order, or zero.
 	SessionAnchor SessionAnchor
+	// SessionBeacons are the group's. A Ring uses those of SetSessionBeacons instead, so that a beacon changes no shard.
+	SessionBeacons *SessionBeacons
 	// Replacements is the zero value until a seat of the group has been replaced.
 	Replacements Replacements
 }
@@ -78,19 +78,11 @@ type Key struct {
 	generatedKey              []byte
 	// sessionAnchors holds that of the group and that of the key.
 	sessionAnchors [2]SessionAnchor
+	sessionBeacons *SessionBeacons
 }
 
 // IsImported reports whether the private key existed before its record.
 func (k *Key) IsImported() bool { return k.Import != Import{} }
-
-// GetSessionGeneration returns the value that a session certificate must have. It is empty until the key's sessions first end.
-func (k *Key) GetSessionGeneration() []byte {
-	if k.sessionAnchors == [2]SessionAnchor{} {
-		return nil
-	}
-	digest := sha256.Sum256(slices.Concat(k.sessionAnchors[0][:], k.sessionAnchors[1][:]))
-	return digest[:len(SessionAnchor{})]
-}
 
 // GetChainCode returns the key's BIP-32 chain code.
 func (k *Key) GetChainCode() [32]byte {
@@ -110,8 +102,8 @@ func (s *ShardKeys) getRecord(index int) Key {
 	return Key{
 		ID: keyid.ID{Slot: uint16(slot), Scheme: record.Scheme}, Index: index, Owner: record.Owner, State: record.State, DeleteAtMS: record.DeleteAtMS,
 		Recovery: s.Recoveries[index], Epoch: s.Epoch, Namespace: record.Namespace, Import: record.Import, Origin: record.Origin,
-		sessionAnchors: [2]SessionAnchor{s.SessionAnchor, record.SessionAnchor},
-		chainSeed:      s.ChainSeed, creationDigest: digest, generatedKey: s.PublicKeys[slot*size : (slot+1)*size : (slot+1)*size],
+		sessionAnchors: [2]SessionAnchor{s.SessionAnchor, record.SessionAnchor}, sessionBeacons: s.SessionBeacons,
+		chainSeed: s.ChainSeed, creationDigest: digest, generatedKey: s.PublicKeys[slot*size : (slot+1)*size : (slot+1)*size],
 	}
 }
 

@@ -23,19 +23,22 @@ type SessionVerifier struct {
 }
 
 // VerifySigner is VerifyOwner for a Sign request, and also accepts a session key. It returns the owner
-// that has signed the request or the certificate, or nil for a key without one. owner and getGeneration belong to the signer's own record.
-func (v *SessionVerifier) VerifySigner(r *auth.Request, clusterID string, owner auth.Owner, getGeneration func() []byte, now time.Time) (auth.Owner, error) {
+// that has signed the request or the certificate, or nil for a key without one. owner and findLimits belong to the signer's own record.
+func (v *SessionVerifier) VerifySigner(r *auth.Request, clusterID string, owner auth.Owner, findLimits func(generation []byte) (auth.SessionLimits, bool), now time.Time) (auth.Owner, error) {
 	certificate, signature, isSession := auth.CutSessionCertificate(r.OwnerSignature)
 	if !isSession || len(owner) == 0 || r.Operation != auth.Sign {
 		return Rules{}.findOwner(r, clusterID, owner)
 	}
+	limits, isCurrent := findLimits(certificate.Generation)
 	switch nowMS := now.UnixMilli(); {
 	case certificate.ExpiresAtMS <= nowMS:
 		return nil, newDenial("the session certificate expired at %d ms, and the node's clock is %d ms; an owner must delegate again", certificate.ExpiresAtMS, nowMS)
 	case certificate.ExpiresAtMS > nowMS+auth.MaxSessionLifetime.Milliseconds():
 		return nil, newDenial("the session certificate expires at %d ms, more than 30 days after the node's clock %d ms", certificate.ExpiresAtMS, nowMS)
-	case !bytes.Equal(certificate.Generation, getGeneration()):
+	case !isCurrent:
 		return nil, newDenial("the sessions of key %v have ended since the certificate was made, or it is for another key; an owner must delegate again", r.KeyID)
+	case certificate.ExpiresAtMS > limits.LastExpiryMS || nowMS >= limits.EndMS:
+		return nil, newDenial("the session certificate expires at %d ms, more than 30 days after key %v had its session_generation; an owner must delegate again, with the key's present record", certificate.ExpiresAtMS, r.KeyID)
 	}
 	signer, err := v.verifyCertificate(&certificate, certificate.BuildStatement(clusterID, r.KeyID), owner)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
+	"math"
 	"testing"
 	"time"
 
@@ -52,7 +53,9 @@ func (c *sessionCase) signRequest() {
 }
 
 func (c *sessionCase) verifyRequest(verifier *ownership.SessionVerifier) error {
-	_, err := verifier.VerifySigner(&c.request, c.clusterID, c.owner, func() []byte { return c.generation }, c.now)
+	_, err := verifier.VerifySigner(&c.request, c.clusterID, c.owner, func(generation []byte) (auth.SessionLimits, bool) {
+		return auth.SessionLimits{LastExpiryMS: math.MaxInt64, EndMS: math.MaxInt64}, bytes.Equal(generation, c.generation)
+	}, c.now)
 	return err
 }
 

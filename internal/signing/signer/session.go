@@ -240,7 +240,7 @@ func (s *Signer) authorizeKey(request *auth.Request, now time.Time) (keyring.Key
 	case key.State != keyring.KeyEnabled:
 		return key, nil, apierror.New(apierror.KeyDisabled, "key %v is disabled or scheduled for deletion; enable it to sign", id)
 	}
-	keyOwner, err := s.sessionKeys.VerifySigner(request, current.ClusterID, key.Owner, key.GetSessionGeneration, now)
+	keyOwner, err := s.sessionKeys.VerifySigner(request, current.ClusterID, key.Owner, key.FindSessionLimits, now)
 	return key, keyOwner, err
 }
 

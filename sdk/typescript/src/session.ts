@@ -8,8 +8,8 @@ import { type OwnerSigner, getOwnerType } from "./owner.js";
 
 /** The longest time from delegate to the expiry of its certificate: 30 days. */
 export const MAX_SESSION_LIFETIME_MS = 30 * 86_400_000;
-/** The offset by which this clock may be ahead of the members', which apply MAX_SESSION_LIFETIME_MS by their own. */
-const CLOCK_MARGIN_MS = 150_000;
+/** Covers the age of a key's generation, from which members count MAX_SESSION_LIFETIME_MS, and this clock's offset. */
+const SESSION_MARGIN_MS = 55 * 60_000;
 const SESSION_HEADER = "dilmun-session-v1\n";
 
 /** The statement is built here, so that no agent chooses what an owner signs. docs/api.md specifies it and the certificate. */
@@ -26,7 +26,7 @@ export async function delegate(
     ["ed25519", "p256"].includes(getOwnerType(publicKey) ?? ""),
     `sessionPublicKey has ${publicKey.length} bytes, expected a result of encodeOwner`,
   );
-  const expiresAtMs = Date.now() + Math.min(expiresInMs, MAX_SESSION_LIFETIME_MS - CLOCK_MARGIN_MS);
+  const expiresAtMs = Date.now() + Math.min(expiresInMs, MAX_SESSION_LIFETIME_MS - SESSION_MARGIN_MS);
   const { clusterId } = await fetchIdentity(channel, signal);
   checkArgument(!/[\r\n]/.test(clusterId), "the agent's cluster ID has a line break");
   const { key } = await channel.callMethod(KeyService.method.getKey, { keyId }, { signal });
