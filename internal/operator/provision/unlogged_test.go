@@ -51,7 +51,7 @@ func TestBackupContinuesAfterMembersWithoutAQuorumHaveRefusedItsTerms(t *testing
 			require.NoError(t, backup.MoveRoot(0))
 			requireAcceptedBy(t, backup.Topology, holders...)
 			require.Nil(t, backup.Topology.FindCredential("stolen"))
-			require.Equal(t, isDiscarded, backup.Topology.Settings == present.Settings)
+			require.Equal(t, present.Settings, backup.Topology.Settings)
 		})
 	}
 }
