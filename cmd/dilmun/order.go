@@ -192,8 +192,9 @@ func (s *operatorSession) applyRootFlag(flags rootFlag) error {
 		if ids := s.Topology.ListRevokedBy(conflicting); len(ids) > 0 {
 			fmt.Fprintf(os.Stderr, "dilmun: warning: the move revokes the credentials %q, which a conflicting topology may have revoked\n", ids)
 		}
+		moved := s.PreviewMove()
 		for _, credential := range conflicting.Credentials {
-			if s.Topology.FindCredential(credential.ID) == nil {
+			if s.Topology.FindCredential(credential.ID) == nil && moved.FindCredential(credential.ID) == nil {
 				fmt.Fprintf(os.Stderr, "dilmun: warning: the move discards credential %q, which only a conflicting topology has\n", credential.ID)
 			}
 		}

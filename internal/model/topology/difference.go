@@ -49,7 +49,7 @@ func indexFields(t *Topology, omittedGroups map[int]bool) map[string]any {
 		credentials[t.Credentials[i].ID] = convertToObject(&t.Credentials[i])
 	}
 	fields["groups"], fields["nodes"], fields["credentials"] = groups, nodes, credentials
-	for _, name := range []string{"version", "parent", "superseded_terms", "covered_revocations", "replaced_nodes", "ancestors", "transfers"} {
+	for _, name := range []string{"version", "parent", "superseded_terms", "covered_revocations", "replaced_nodes", "change_versions", "ancestors", "transfers"} {
 		delete(fields, name)
 	}
 	return fields

@@ -9,7 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// This file names what a move of the root discards of the conflicting bodies. Their common ancestor is not stored, so nothing tells which side has made a change.
+// This file names what a move of the root discards of the conflicting bodies.
 
 // checkDiscardedChanges returns an error if next, a move of the root, drops a group or may undo a CA's retirement, unless DiscardsConflicts is set.
 func (o *Operator) checkDiscardedChanges(next *topology.Topology) error {
@@ -34,9 +34,16 @@ func (o *Operator) checkDiscardedChanges(next *topology.Topology) error {
 		"\nAdd --discard-conflicts to accept that, or give the order from an operator directory that has the conflicting topology")
 }
 
-// ListDiscardedValues returns the settings, addresses, zones and CAs in which conflicting, as Old, differs from the directory's topology.
+// PreviewMove returns the body that a move of the root without another change would have.
+func (o *Operator) PreviewMove() *topology.Topology {
+	next := o.Topology.DraftSuccessor()
+	o.supersedeBodies(o.Topology, next, next.Root.Group, o.ListConflictingBodies())
+	return next
+}
+
+// ListDiscardedValues returns the settings, addresses, zones and CAs in which conflicting, as Old, differs from the result of PreviewMove.
 func (o *Operator) ListDiscardedValues(conflicting *topology.Signed) []topology.Difference {
-	return slices.DeleteFunc(topology.ListDifferences(conflicting.Topology, o.Topology.Topology), func(difference topology.Difference) bool {
+	return slices.DeleteFunc(topology.ListDifferences(conflicting.Topology, o.PreviewMove()), func(difference topology.Difference) bool {
 		path := strings.Split(difference.Field, ".")
 		isPlacement := path[0] == "nodes" && slices.Contains([]string{"zone", "peer_address", "api_address"}, path[len(path)-1])
 		return !isPlacement && path[0] != "settings" && (path[0] != "ca_certificates" || difference.Old == nil)

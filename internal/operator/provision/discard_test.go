@@ -91,15 +91,10 @@ func TestSecondMoveOfTheRootKeepsTheChangesOfBothSides(t *testing.T) {
 			return nil
 		})
 	})
-	var fields []string
-	for _, difference := range operator.ListDiscardedValues(conflicting) {
-		fields = append(fields, difference.Field)
-	}
-	require.Equal(t, []string{"nodes.3.zone", "settings.spare_shards"}, fields)
+	require.Empty(t, operator.ListDiscardedValues(conflicting))
 	require.NoError(t, operator.MoveRoot(0))
-	testenv.ExpectFailure(t, "A second move of the root discards one side's changes", func(t require.TestingT) {
-		require.Equal(t, conflicting.Settings, operator.Topology.Settings)
-	})
+	require.Equal(t, conflicting.Settings, operator.Topology.Settings)
+	require.Equal(t, "other", operator.Topology.GetMember(3).Zone)
 }
 
 func TestHandoverWaitsForTheRecoveryOfAGroupWithoutAQuorum(t *testing.T) {

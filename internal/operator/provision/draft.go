@@ -55,6 +55,7 @@ func (o *Operator) updateTopology(change func(*topology.Topology) error, orders 
 // linkDraft sets the root and the parent of next.
 func (o *Operator) linkDraft(base *topology.Signed, next *topology.Topology) error {
 	next.RecordEarlierCheckpoints(base.Topology)
+	next.RecordChanges(base)
 	if o.Survey == nil {
 		next.StartTerm(base.Root.Group)
 		return nil
@@ -64,7 +65,7 @@ func (o *Operator) linkDraft(base *topology.Signed, next *topology.Topology) err
 		next.HomeGroupCount = root.CountHomeGroups()
 	}
 	if o.NextRootGroup != nil {
-		supersedeBodies(base, next, *o.NextRootGroup, o.ListConflictingBodies())
+		o.supersedeBodies(base, next, *o.NextRootGroup, o.ListConflictingBodies())
 		return o.checkDiscardedChanges(next)
 	}
 	if err := o.checkConflict(); err != nil {
@@ -83,7 +84,7 @@ func (o *Operator) linkDraft(base *topology.Signed, next *topology.Topology) err
 		if root == nil {
 			return o.newUnloggedBodyError(base)
 		}
-		supersedeBodies(base, next, 0, o.Survey.ConflictingBodies)
+		o.supersedeBodies(base, next, 0, o.Survey.ConflictingBodies)
 		next.Parent = root.ApprovedID
 	}
 	next.Root.GroupKey = cmp.Or(next.Root.GroupKey, key)
@@ -110,11 +111,15 @@ func (o *Operator) checkConflict() error {
 }
 
 // supersedeBodies makes next, the successor of base, the first version of a term that also supersedes conflictingBodies.
-func supersedeBodies(base *topology.Signed, next *topology.Topology, rootGroup uint16, conflictingBodies []*topology.Signed) {
+func (o *Operator) supersedeBodies(base *topology.Signed, next *topology.Topology, rootGroup uint16, conflictingBodies []*topology.Signed) {
 	next.StartTerm(rootGroup, conflictingBodies...)
-	for _, conflicting := range conflictingBodies {
-		next.KeepChangesOf(base, conflicting)
+	ownIDs := map[string]bool{}
+	for _, credential := range next.Credentials {
+		ownIDs[credential.ID] = true
 	}
+	next.MergeBodies(base, conflictingBodies)
+	// `credential revoke --root` can name a credential that only a conflicting body has.
+	next.RemoveCredentials(slices.DeleteFunc(slices.Clone(o.Manifest.RevokedCredentials), func(id string) bool { return ownIDs[id] })...)
 }
 
 // SetNextCheckpoint makes the next version move a group's checkpoint to a verified roster, even an older one.
