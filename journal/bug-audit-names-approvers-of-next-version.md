@@ -19,4 +19,19 @@ A model tester found these on real processes, while it tested [the previous fix]
 **Cost.** One ID per revocation, until the next version. The query also omits an earlier release's line for an order that the log dropped; the order itself is printed.
 
 **Tests.** `TestMissedRevocationIsAGapWithoutApprovers`, `TestRevocationInAFileOfAnEarlierReleaseKeepsItsApprover`, `TestOrderKeepsItsTimeIfANodeAdoptsItAfterAnUpgrade` and `TestRollbackInAFileOfAnEarlierReleaseIsNoOrder` failed without the fixes.
-Three faults are [open](../docs/known-issues.md#lost-data-and-wrong-answers).
+
+## Three further wrong answers
+
+The same tester found these, and another model fixed them.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| If no given file had a single operator's revocation, and 82e9f125 proposed the next version, the query named that version's approvers. | Such a version does not say what it covers. | A revocation succeeds once 4 members of each group have it. So an earlier release's line keeps its approvers only if 4 members of one group have that line. A node of this release records such a removal as a summary. |
+| `node replace --lost-group` was a summary and a gap. | A node could not tell it from missed orders. | The body has `replaced_nodes`. An approver refuses a draft that lists a node which it does not replace. |
+| A late `--withdraw` was followed by a gap, or the line that undoes it was omitted. | The query took the undoing for a missed order. | If a running member's replace order goes back, the summary has `refused`. The query prints it once, without a gap. |
+
+Inferring a lost group from 7 replacements in one version was rejected, because a node can also miss 7 orders.
+
+**Cost.** An ordinary revocation by 82e9f125 is a summary with `last_approvers`, and a gap, in the files of fewer than 4 members, or if only upgraded nodes have recorded it.
+
+**Tests.** Those in `auditquery/attribution_test.go`; the three that were expected failures failed before.

@@ -29,10 +29,9 @@ The query reads all such lines first. It prints each order once, and a summary o
 
 **What remains.**
 
-- The replacement of a lost group is made by a version, which no node can tell from a missed order. It appears as a summary with `last_approvers`, and a gap.
 - An order that supersedes two conflicting versions has lines for each, with their old values.
 
-The wrong approvers of a missed revocation, and the false readmissions in earlier files, were [fixed afterwards](bug-audit-names-approvers-of-next-version.md).
+The gap for a lost group, the wrong approvers of a missed revocation, and the false readmissions in earlier files, were [fixed afterwards](bug-audit-names-approvers-of-next-version.md).
 
 **A wrong lead.** By reading, a restart dropped the spooled lines of orders for seats. Only release 9fe3d9d wrote a spool, and each of its orders raised the version. `TestOrderForASeatSurvivesACrash` covers the present store.
 

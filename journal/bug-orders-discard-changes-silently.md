@@ -37,11 +37,26 @@ That needs a former machine that answers and has logged the declaration.
 
 **Cost.** One more round of receipts. A corrupt member beside fewer than 4 others can make a readmission necessary. **Test.** `TestWithdrawalForALostGroupKeepsAnotherDirectorysDeclaration`.
 
+## A second move discarded settings, addresses and credentials
+
+**Cause.** Nobody stores the common ancestor, so nothing told which side had changed a value. An order for a seat also brought the other side's address with it.
+
+**Fix.** Each body has `change_versions`: the last version that changed each setting and placement, and that removed a credential. The move takes what only the other side has changed after the last shared version. A second model reviewed the design.
+It takes a new credential only if no other body has removed any since, because that may have been the same key under another ID. It takes nothing from a body of other operators, whose keys may be stolen.
+
+Storing the ancestor was rejected: no holder knows which version will become one. So was a record per removed credential, which would grow without bound.
+
+**Cost.** About 25 bytes per changed setting or moved node. **Tests.** `TestSecondMoveOfTheRootKeepsTheChangesOfBothSides` failed before; `provision/merge_test.go` covers what must not be taken.
+
+The move still prints and discards a value that both sides have changed, a CA, a credential after a removal, and what a version of 82e9f125 has changed.
+
 ## What stays open
 
 Each has a [known issue](../docs/known-issues.md).
 
-- A merge of the settings, addresses and CAs needs the common ancestor, which nobody stores.
-- No log can take a former operator's order, because those operators can still sign.
-- Simultaneous orders need a log rule, but a declaration must hold without a quorum.
+- **Two groups under one number.** Key IDs contain the number, so only one can stay.
+- **An order that no answering node has at a handover.** Former operators can still sign. A node that returns with their order is therefore indistinguishable from one that got it from a thief after the handover, and no clock or fewer than 4 members can date it.
+  The new operators cannot name an order that they have not seen. Waiting for every node would let one dead machine keep a stolen key valid.
+- **Simultaneous declarations.** Each must hold without a quorum, so two directories on both sides of a partition each get a confirmation for 2 members. Afterwards either all 4 are refused, or a machine that was confirmed as refused is admitted again.
+  A log rule or a limit in the merge chooses the second, which can give a thief a share. The halt ends with `node readmit`.
 - A client cannot tell a refused term from one that has not arrived yet.

@@ -18,7 +18,6 @@ When its third member returned, `log_conflict` was raised, but the deletion comp
 The same reading found this, a second model reviewed the fix, and only the state machine's tests showed it. A report suspended the delays only if erasure was not yet held, and the hold outlasts a refutation.
 After one false claim, a real fork thus suspended nothing until `fleet resume-erasure`. Release 82e9f125 had that fault for the delays that began after the first report.
 
-A conflict now ends once it is refuted and a tick does not report it. The next report is then a first one. A continuous claim thus suspends once, and a claim that is never refuted cannot stop a deletion that its owner requests again.
-For that reason, a second fork still suspends nothing while the first conflict has not ended. `log_conflict` is then raised, or the operators have not finished its runbook. `TestSecondForkSuspendsALaterDelay` is expected to fail.
+The first fix ended a conflict once it was refuted and no longer reported. A second fork during the first still suspended nothing; [that was fixed next](bug-second-fork-suspends-nothing.md).
 
-`TestConflictAfterARefutedOneSuspendsALaterDeletion` and the case "an earlier conflict was refuted" failed before. `TestRepeatedClaimsBesideFiveMembersSuspendNoLaterDeletion` covers the other side.
+`TestConflictAfterARefutedOneSuspendsALaterDeletion` and the case "an earlier conflict was refuted" failed before.

@@ -5,24 +5,37 @@ Model testers found both faults at 82e9f125.
 ## The longest lifetime allowed no clock offset
 
 A client 10 s ahead of the nodes got `permission_denied` for a certificate of 30 days, because each signer applies the limit by its own clock.
-A tolerance on the nodes would fix every client, but lengthens the promised 30 days. So the SDKs and `key delegate` end a certificate at least 150 s before that, the margin that requests have.
+A tolerance on the nodes would fix every client, but lengthens the promised 30 days. So the SDKs and `key delegate` end a certificate before that: first by 150 s, and since the next fix by 55 minutes.
 
 The agent's `Delegate` keeps the caller's absolute time, because its two calls must give the same statement. Its caller leaves the margin.
 
 `TestLongestSessionAllowsForAClockOffset` failed without the fix. `session.test.ts` signs on real nodes with a client that is 120 s ahead.
 
-## A postdated certificate becomes valid later (open)
+## A postdated certificate became valid later
 
-An application can have an owner sign a certificate that expires in a year. Signers refuse it at first, and accept it in its last 30 days. The SDKs sign no such certificate, but a passkey does not show what it signs.
+An application could have an owner sign a certificate that expires in a year. Signers refused it at first, and accepted it in its last 30 days. The SDKs sign no such certificate, but a passkey does not show what it signs.
+A second model reviewed the fix.
 
 | option | verdict |
 | --- | --- |
 | A signed start time | Useless: the application chooses it too. The same holds for any stateless rule, because every signed field is known in advance. |
 | Signers remember refused certificates | Useless: the application need not present it early. |
-| A beacon in the generation | It would work, and is not built. |
+| A daily beacon, and an expiry within 30 days of its day's end | A certificate could sign for 31 days. |
+| An expiry within 30 days of the beacon's start | Signers would refuse the longest certificate of the released SDKs at once. |
+| A beacon per 50 minutes, and no signature later than 30 days after its start | **Chosen.** The bound is exact, and such a certificate only ends early. |
 
-The beacon: the log keeps one unpredictable value per day, for 31 days. A record's `session_generation` is the hash of the key's generation and the newest beacon, still 16 opaque bytes, so released SDKs work.
-A signer finds the day whose beacon matches, and requires an expiry within 30 days of that day's end. A plain generation counts only with an expiry within 30 days of the upgrade, which keeps existing certificates.
-It needs a log rule, rules for snapshots and recovery orders, and an answer to a new day between the agent's two calls. A certificate could still start one day late.
+A tick of format 6 adds 16 bytes of the log's hash as a beacon, with a time that is not after an honest clock. The record of a key with an owner has its earlier generation XOR the newest beacon, so released SDKs work.
+A signer reverses the XOR and searches up to 866 beacons, without a lock or an allocation. It also refuses an expiry beyond 30 days and one period after the next beacon, so a certificate that is postdated by more never signs.
+A generation without a beacon counts only with an expiry within 30 days of the first beacon. That keeps the certificates of 82e9f125, and with them those that were postdated to that month.
+Beacons are removed by count: by age, one tick with clocks far ahead would end every session.
 
-`TestPostdatedCertificateNeverBecomesValid` is expected to fail.
+A signer that lacks the newest beacon denies the request. That is harmless, because 4 members have confirmed the record, and a client needs 4 denials.
+
+**Cost.**
+
+- The SDKs' longest session is 55 minutes short of 30 days. A longer certificate ends up to 50 minutes early, or more if its record was read after a time without ticks.
+- A stored record serves only sessions that end within 30 days of its reading.
+- The agent remembers the generation between the two calls of `Delegate`. If an agent of 82e9f125 or another instance gets the second call after a new beacon, signers refuse the certificate.
+- The core of a snapshot grows by up to 23 KB.
+
+**Tests.** `TestPostdatedCertificateNeverBecomesValid` failed before. `groupstate/sessionbeacon_test.go` also covers the upgrade and wrong clocks, and the files of that name in `scenario` and `client` cover restarts and the agent.

@@ -232,7 +232,7 @@ type Key struct {
 	UnhealedRunningNodes []uint32 `protobuf:"varint,14,rep,packed,name=unhealed_running_nodes,json=unhealedRunningNodes,proto3" json:"unhealed_running_nodes,omitempty"`
 	// Whether the key was imported, and so has existed whole. No attestation covers it.
 	IsImported bool `protobuf:"varint,15,opt,name=is_imported,json=isImported,proto3" json:"is_imported,omitempty"`
-	// The value that a session certificate must have; empty until the key's sessions first end. No attestation covers it.
+	// The value for a new session certificate. It changes every 50 minutes, and when the key's sessions end. No attestation covers it.
 	SessionGeneration []byte `protobuf:"bytes,16,opt,name=session_generation,json=sessionGeneration,proto3" json:"session_generation,omitempty"`
 	// Empty for the namespace "default". No attestation covers it.
 	Namespace string `protobuf:"bytes,17,opt,name=namespace,proto3" json:"namespace,omitempty"`

@@ -30,7 +30,7 @@ const (
 //	| sessionHeader | ExpiresAtMS 8 | size 1 | Generation | size 1 | PublicKey | size 2 | OwnerSignature |
 type SessionCertificate struct {
 	ExpiresAtMS int64
-	// Generation is the key's session generation when the owner signed. It is empty until the key's sessions first end.
+	// Generation is the key's session generation when the owner signed.
 	Generation []byte
 	// PublicKey is the session key: Ed25519 or P-256.
 	PublicKey Owner

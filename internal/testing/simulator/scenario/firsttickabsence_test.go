@@ -33,3 +33,16 @@ func TestMemberThatStoppedBeforeTheFirstTickDoesNotAdmitItself(t *testing.T) {
 	require.True(t, hasAlert(peer, member.AlertMemberExpired))
 	require.False(t, admitsItself)
 }
+
+// One member runs alone beyond the limit, and another stops for as long before the group has a quorum.
+func TestMembersOfANewGroupStartAtAnyTime(t *testing.T) {
+	c := newCluster(t, expirySettings)
+	startNodes(c.Nodes[:2]...)
+	c.AdvanceTime(time.Second)
+	c.Nodes[1].Kill()
+	c.AdvanceTime(longAbsence)
+	startNodes(c.Nodes[1:]...)
+	for _, node := range c.Nodes {
+		c.waitForState(node, member.StateCurrent)
+	}
+}

@@ -231,7 +231,7 @@ export type Key = Message<"dilmun.v1.Key"> & {
   isImported: boolean;
 
   /**
-   * The value that a session certificate must have; empty until the key's sessions first end. No attestation covers it.
+   * The value for a new session certificate. It changes every 50 minutes, and when the key's sessions end. No attestation covers it.
    *
    * @generated from field: bytes session_generation = 16;
    */
