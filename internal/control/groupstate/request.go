@@ -53,6 +53,15 @@ func (s *State) ListKeys(outcome *Outcome) []keyring.Key {
 	return keys
 }
 
+// ListReplyKeys is ListKeys for a client, which needs the session generations.
+func (s *State) ListReplyKeys(outcome *Outcome) []keyring.Key {
+	keys := s.ListKeys(outcome)
+	for i := range keys {
+		keys[i].SessionBeacons = s.SessionBeacons
+	}
+	return keys
+}
+
 func appendKeys(keys []keyring.Key, shard *keyring.ShardKeys, slots SlotRange) []keyring.Key {
 	for offset := range slots.Count {
 		keys = append(keys, shard.GetKey(int(slots.FirstSlot+offset)))

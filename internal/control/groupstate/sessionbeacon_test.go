@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 )
@@ -22,7 +23,12 @@ func (f *fixture) applyHashedTick(duration time.Duration) {
 	require.Empty(f.t, f.State.ApplyEntry(entry, sha256.Sum256(fmt.Append(nil, f.State.Index))).Errors)
 }
 
-func (f *fixture) getSessionGeneration() []byte { return new(f.getKey()).GetSessionGeneration() }
+// getReplyKey returns the key as in the reply to a request.
+func (f *fixture) getReplyKey() *keyring.Key {
+	return &f.State.ListReplyKeys(&groupstate.Outcome{Slots: []groupstate.SlotRange{{Count: 1}}})[0]
+}
+
+func (f *fixture) getSessionGeneration() []byte { return f.getReplyKey().GetSessionGeneration() }
 
 // delegateSession has "phone" sign a certificate, and returns the function that verifies a request with it at the group's time.
 func (f *fixture) delegateSession(generation []byte, lifetime time.Duration) (verifyRequest func() error) {
@@ -32,7 +38,7 @@ func (f *fixture) delegateSession(generation []byte, lifetime time.Duration) (ve
 	request := &auth.Request{Operation: auth.Sign, KeyID: f.keyID, Message: []byte("transfer")}
 	request.OwnerSignature = append(certificate.Encode(), ed25519.Sign(sessionKey, request.BuildStatement(testScope.ClusterID))...)
 	return func() error {
-		key := f.getKey()
+		key := f.getReplyKey()
 		_, err := new(ownership.SessionVerifier).VerifySigner(request, testScope.ClusterID, key.Owner, key.FindSessionLimits, time.UnixMilli(f.State.TimeMS))
 		return err
 	}

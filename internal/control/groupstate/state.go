@@ -274,7 +274,7 @@ func (s *State) GetShardKeys(number uint32) *keyring.ShardKeys {
 	return &keyring.ShardKeys{
 		Group: s.Scope.Group, Shard: number, Curve: shard.Curve, Epoch: shard.Epoch,
 		PublicKeys: shard.PublicKeys, ChainSeed: shard.ChainSeed, Slots: shard.Slots.Clip(), Recoveries: shard.Recoveries,
-		Bindings: slices.Clip(shard.Bindings), Cache: shard.keyCache, SessionAnchor: s.SessionAnchor, SessionBeacons: s.SessionBeacons,
+		Bindings: slices.Clip(shard.Bindings), Cache: shard.keyCache, SessionAnchor: s.SessionAnchor,
 		Replacements: keyring.Replacements{Serials: s.Roster.Serials, Epochs: shard.ReplacedEpochs},
 	}
 }

@@ -311,7 +311,7 @@ func (pending *pendingRequest) buildReply(view *View, decision *groupstate.Decis
 		}
 		awaitedIndex = max(awaitedIndex, shard.RecordIndex)
 	}
-	pending.awaitedIndex, pending.reply = awaitedIndex, Reply{Keys: view.State.ListKeys(outcome), BatchSize: decision.BatchSize, NextGroup: decision.NextGroup, Flags: decision.Flags}
+	pending.awaitedIndex, pending.reply = awaitedIndex, Reply{Keys: view.State.ListReplyKeys(outcome), BatchSize: decision.BatchSize, NextGroup: decision.NextGroup, Flags: decision.Flags}
 	if outcome.Epoch != 0 {
 		pending.reply.Unhealed = findUnhealed(view.State, outcome)
 		pending.reply.UnhealedRunning = pending.reply.Unhealed & view.Responsive

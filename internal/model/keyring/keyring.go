@@ -96,7 +96,7 @@ func (r *Ring) FindKey(id keyid.ID) (Key, error) {
 	keys := r.keys[id.Shard]
 	r.mutex.RUnlock()
 	key, err := keys.FindKey(id)
-	key.sessionBeacons = r.sessionBeacons.Load()
+	key.SessionBeacons = r.sessionBeacons.Load()
 	return key, err
 }
 
@@ -118,7 +118,7 @@ func (r *Ring) ListKeys(firstShard uint32, firstIndex, limit int, namespaces ...
 		for index := firstIndex; shard != nil && index < shard.Slots.Len() && len(keys) < limit; index++ {
 			if len(namespaces) == 0 || shard.Slots.IsInNamespaces(index, isListed) {
 				key := shard.GetKey(index)
-				key.sessionBeacons = r.sessionBeacons.Load()
+				key.SessionBeacons = r.sessionBeacons.Load()
 				keys = append(keys, key)
 			}
 		}

@@ -48,8 +48,6 @@ type ShardKeys struct {
 	Cache      []CachedKey
 	// SessionAnchor is the log's hash at the group's last recovery order, or zero.
 	SessionAnchor SessionAnchor
-	// SessionBeacons are the group's. A Ring uses those of SetSessionBeacons instead, so that a beacon changes no shard.
-	SessionBeacons *SessionBeacons
 	// Replacements is the zero value until a seat of the group has been replaced.
 	Replacements Replacements
 }
@@ -72,12 +70,13 @@ type Key struct {
 	Recovery *Recovery
 	// Epoch is the epoch of the key's shard in this member's certified log.
 	Epoch uint64
+	// SessionBeacons are the group's. They belong to no shard, so ShardKeys leaves them nil.
+	SessionBeacons *SessionBeacons `cbor:"-"`
 
 	chainSeed, creationDigest [32]byte
 	generatedKey              []byte
 	// sessionAnchors holds that of the group and that of the key.
 	sessionAnchors [2]SessionAnchor
-	sessionBeacons *SessionBeacons
 }
 
 // IsImported reports whether the private key existed before its record.
@@ -101,8 +100,8 @@ func (s *ShardKeys) getRecord(index int) Key {
 	return Key{
 		ID: keyid.ID{Slot: uint16(slot), Scheme: record.Scheme}, Index: index, Owner: record.Owner, State: record.State, DeleteAtMS: record.DeleteAtMS,
 		Recovery: s.Recoveries[index], Epoch: s.Epoch, Namespace: record.Namespace, Import: record.Import, Origin: record.Origin,
-		sessionAnchors: [2]SessionAnchor{s.SessionAnchor, record.SessionAnchor}, sessionBeacons: s.SessionBeacons,
-		chainSeed: s.ChainSeed, creationDigest: digest, generatedKey: s.PublicKeys[slot*size : (slot+1)*size : (slot+1)*size],
+		sessionAnchors: [2]SessionAnchor{s.SessionAnchor, record.SessionAnchor},
+		chainSeed:      s.ChainSeed, creationDigest: digest, generatedKey: s.PublicKeys[slot*size : (slot+1)*size : (slot+1)*size],
 	}
 }
 

@@ -59,7 +59,7 @@ func (k *Key) computePlainGeneration() (generation SessionAnchor, size int) {
 // GetSessionGeneration returns the value for a new session certificate.
 func (k *Key) GetSessionGeneration() []byte {
 	generation, size := k.computePlainGeneration()
-	if b := k.sessionBeacons; b != nil && len(b.Recent) > 0 && len(k.Owner) > 0 {
+	if b := k.SessionBeacons; b != nil && len(b.Recent) > 0 && len(k.Owner) > 0 {
 		size = subtle.XORBytes(generation[:], generation[:], b.Recent[len(b.Recent)-1].Value[:])
 	}
 	return append([]byte(nil), generation[:size]...)
@@ -68,7 +68,7 @@ func (k *Key) GetSessionGeneration() []byte {
 // FindSessionLimits returns the limits of a certificate with generation. isFound is false if the key's sessions have ended since.
 func (k *Key) FindSessionLimits(generation []byte) (limits auth.SessionLimits, isFound bool) {
 	plain, size := k.computePlainGeneration()
-	b, lifetimeMS := k.sessionBeacons, auth.MaxSessionLifetime.Milliseconds()
+	b, lifetimeMS := k.SessionBeacons, auth.MaxSessionLifetime.Milliseconds()
 	limits = auth.SessionLimits{LastExpiryMS: math.MaxInt64, EndMS: math.MaxInt64}
 	if isPlain := bytes.Equal(generation, plain[:size]); b == nil || len(generation) != len(plain) && !isPlain {
 		return limits, isPlain

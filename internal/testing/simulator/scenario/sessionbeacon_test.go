@@ -32,6 +32,8 @@ func TestMembersAgreeOnANewSessionGenerationAndKeepEarlierSessions(t *testing.T)
 	for index := range c.Nodes {
 		require.Equal(t, getGeneration(0), getGeneration(index))
 	}
+	reply := c.Nodes[0].RequireCall(c.signChange(auth.Request{Operation: auth.EnableKey}, c.owner))
+	require.Equal(t, getGeneration(0), reply.Keys[0].GetSessionGeneration())
 	require.NoError(t, sign())
 	c.startSession()
 }
