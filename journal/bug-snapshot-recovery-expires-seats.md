@@ -9,7 +9,7 @@ It admitted a new machine only once the log had the key recovery, for which the 
 And a seat that missed the group's first tick got the time of the tick before as its last report, which was 0: no evidence.
 
 **Fix.** The start that a recovery order names admits the seats whose serial the key recovery restores. Without that condition each restart would renew the admission, which `TestRestartRenewsNoAdmissionByAKeyRecovery` shows.
-From format 6, a seat that misses the first tick has that tick's time. Every member admits every seat until then.
+From format 6, a seat that misses the first tick has that tick's time. Only a recovery [uses it](bug-absence-before-the-first-tick.md).
 
 `Seat.BehindSinceMS` would have needed no log rule, but it moves forward with each outage, and so could admit a seat beyond the limit.
 

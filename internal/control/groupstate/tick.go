@@ -70,7 +70,7 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 	return func() {
 		previousTickMS := s.TimeMS
 		s.setTime(getMedian(clocks))
-		// Every member admits every seat until the first tick.
+		// A recovery from a snapshot has no other date for a seat that misses the first tick.
 		if s.TickIndex == 0 && s.datesAbsencesFromFirstTick() {
 			previousTickMS = s.TimeMS
 		}

@@ -45,7 +45,8 @@ func (m *Member) loadAbsences() *absence.Tracker {
 	m.authority.admittedSerials = m.state.Roster.Serials
 	m.addTick(tracker)
 	for i := range seat.Full.All() {
-		if logged := &m.state.Seats[i]; logged.BehindIndex != 0 {
+		// The time of a seat that has never reported is only that of the first tick. It counts where a recovery leaves no other evidence.
+		if logged := &m.state.Seats[i]; logged.BehindIndex != 0 && (logged.SettledIndex != 0 || m.findOwnRecovery() != nil && !tracker.HasEvidence(i)) {
 			tracker.AddLoggedReport(i, logged.ReportedAtMS, logged.BehindIndex, time.Duration(logged.ReportLimitMS)*time.Millisecond)
 		}
 	}
@@ -94,13 +95,14 @@ func (m *Member) advanceAbsences() {
 	tracker := m.authority.absences
 	tracker.Advance(m.topology.Settings)
 	m.addReplacements(tracker)
+	starting := m.listStartingSeats()
 	for i := range seat.Full.All() {
 		tracker.AddLoggedOrder(i, m.state.Seats[i].ReadmitSerial)
 		tracker.AddOrder(i, m.topology.getOrders(i).ReadmitSerial)
 		if m.peers.isReachable(i) && m.peers.rows[i].State == StateCurrent {
 			m.authority.returnedSerials[i] = m.topology.getOrders(i).ReadmitSerial
 		}
-		if m.state.Seats[i].IsVacant || m.state.TickIndex == 0 && m.awaitsFirstStart(i) {
+		if m.state.Seats[i].IsVacant || starting.Has(i) {
 			tracker.AddPresence(i)
 		}
 	}
@@ -109,14 +111,24 @@ func (m *Member) advanceAbsences() {
 	}
 }
 
-// awaitsFirstStart reports whether a member without a tick renews the evidence of a seat, because a new group's members start at different times.
-// Once its log has an entry, the others may have a tick. It then needs its peers' word for itself, and vouches for them only while it has that.
-func (m *Member) awaitsFirstStart(index seat.Index) bool {
-	own, tracker, isLogEmpty := m.config.Seat, m.authority.absences, m.store.GetLastIndex() == 0
-	if index == own {
-		return isLogEmpty && (tracker.IsAdmitted(own) || !tracker.HasEvidence(own))
+// listStartingSeats returns the seats that need no evidence, because a new group's members start at different times. Until its first certified entry, a member
+// renews itself and the seats that it has never heard, unless it has been away itself. A seat that has stopped is renewed only if no member has an entry.
+func (m *Member) listStartingSeats() seat.Set {
+	if m.state.TickIndex != 0 {
+		return 0
 	}
-	return isLogEmpty || tracker.IsAdmitted(own)
+	own, tracker, reachable := m.config.Seat, m.authority.absences, m.peers.getReachable()
+	unknown := seat.Full.Filter(func(i seat.Index) bool { return !tracker.HasEvidence(i) })
+	m.unheardSeats = (m.unheardSeats | unknown) &^ reachable
+	switch {
+	case m.state.Index != 0:
+		return unknown
+	case reachable.Filter(func(i seat.Index) bool { return m.peers.rows[i].Certified.Index == 0 }).With(own) == seat.Full:
+		return seat.Full
+	case tracker.IsAdmitted(own):
+		return unknown | m.unheardSeats.With(own)
+	}
+	return unknown
 }
 
 // buildPresence returns the part of a heartbeat that is the same for every peer.

@@ -101,6 +101,8 @@ type Member struct {
 // replica is the part of a member that exists only while its disk is intact.
 type replica struct {
 	conflictClaims conflictClaims
+	// unheardSeats is for listStartingSeats.
+	unheardSeats seat.Set
 	// state is applier.State.
 	state      *groupstate.State
 	applier    *migration.Applier

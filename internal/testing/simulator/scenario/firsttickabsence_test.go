@@ -46,3 +46,30 @@ func TestMembersOfANewGroupStartAtAnyTime(t *testing.T) {
 		c.waitForState(node, member.StateCurrent)
 	}
 }
+
+// The group loses its quorum before its first tick. The absence of seat 6 exceeds the limit by half, and its part after that tick does not.
+func TestAbsenceBeforeTheFirstTickCounts(t *testing.T) {
+	for name, isReady := range map[string]func(member.Status) bool{
+		"without an entry": func(status member.Status) bool { return status.Recovery.IsVoting },
+		"with an entry":    func(status member.Status) bool { return status.CertifiedIndex != 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, expirySettings)
+			absent, interval := c.Nodes[6], maxAbsence*3/4
+			startNodes(c.Nodes[:]...)
+			for _, node := range c.Nodes {
+				c.WaitUntil(recoveryTimeout, name, func() bool { return isReady(node.GetStatus()) })
+			}
+			killNodes(c.Nodes[3:]...)
+			c.AdvanceTime(interval)
+			require.Zero(t, c.GetCertifiedState().TickIndex)
+			startNodes(c.Nodes[3:6]...)
+			c.AdvanceTime(interval)
+			require.NotZero(t, c.GetCertifiedState().TickIndex)
+			c.Nodes[1].Kill()
+			startNodes(c.Nodes[1], absent)
+			c.AdvanceTime(2 * time.Second)
+			require.Equal(t, member.StateExpired, absent.GetState())
+		})
+	}
+}
