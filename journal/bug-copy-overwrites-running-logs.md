@@ -27,5 +27,9 @@ A start copies and verifies the log, in 0.21 to 0.23 s per 256 MiB, and a stop r
 The node deletes it once less than 512 MiB are free, so it never causes the disk reserve.
 
 **What remains.** Without that space there is no protection. A kill in the 3 s before the rescue copy has the effect of a copy over a stopped node.
+So does a new copy in the moment between the restoration and the next shadow, which lasts as long as opening the log. No test has hit that.
+
+**Under load.** A script ran `cp -a` of an earlier data directory 4 times over each of 4 live members, across a refresh, while a client created keys. In 2 runs all 22 keys signed after a restart.
+Without the fix all 4 lost their logs, in 1 run.
 
 **Tests.** `TestBackupThatIsCopiedOverRunningNodesLosesNoKey` failed before, on real processes. `TestCopyOverTheLogsOfARunningNodeLosesNoCommit` covers 8 timings and contents, and `TestCopyOverAnEmptyLogIsKept` and `TestShadowYieldsItsSpace` the two exceptions.
