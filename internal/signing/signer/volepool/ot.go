@@ -80,10 +80,6 @@ func (o *otParty) IsFinished() bool {
 
 // HandleMessage implements party. Any error but assisted.ErrInvalid and errLostMessage is the peer's fault.
 func (o *otParty) HandleMessage(from seat.Index, kind assisted.Kind, body []byte) ([]assisted.Message, []vole.Half, error) {
-	if kind < kindVOLERequest {
-		// A step of the setup takes milliseconds, for which no signing round should wait.
-		processors.PrepareLongTask()
-	}
 	messages, halves, err := o.runStep(kind, body)
 	if errors.Is(err, errEarlyMessage) {
 		if len(o.earlyMessages) == maxEarlyCount || len(body) > otBatchSize*(sequenceSize+vole.ResponseSize) {
