@@ -62,7 +62,7 @@ func (s *Session) requestApprovals() (isLacking bool) {
 
 // reportPendingApprovals keeps the coordinator from blaming this signer, or a seat that has answered, for the wait.
 func (s *Session) reportPendingApprovals() {
-	s.requester.send(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(s.approval.pending), 0}})
+	s.requester.send(wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(s.approval.pending), 0}})
 }
 
 // answerApprovalRequest makes the checks of a start that depend on this member's state. It uses no

@@ -48,7 +48,7 @@ func (s *Signer) AttachClient(config ClientConfig) *Client {
 	})
 	s.lastClientID++
 	c.requester = requester{accounts: s.credentials[config.CredentialID], owner: s, id: s.lastClientID, origin: wire.OriginClient, sessions: map[uint64]*Session{}}
-	c.send = func(m *wire.Message) { config.Send(m.Encode()) }
+	c.send = func(m wire.Message) { config.Send(m.Encode()) }
 	s.requesters[c.id] = &c.requester
 	s.mutex.Unlock()
 	forEachProtocol(s, func(issuer Issuer) { issuer.AddClient(c.id) })

@@ -53,7 +53,7 @@ func (s *Session) scheduleLinkReport(round byte, neededPeers seat.Set) {
 		// After a pause of this process, the answers may be unread.
 		if silent&neededPeers != 0 && !owner.IsClosed() && owner.Scheduler.Now().Sub(probeTime) < probeTimeout+retry.MinFailoverTimeout {
 			observeSilence()
-			s.requester.send(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(silent | wire.FlagPeersSilent), round}})
+			s.requester.send(wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(silent | wire.FlagPeersSilent), round}})
 		}
 	})
 }

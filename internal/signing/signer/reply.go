@@ -76,7 +76,7 @@ func (s *Session) sendReply(status wire.Status, payload []byte) {
 	if status == wire.StatusDenied {
 		keyRecord = []byte(s.owner.Ring.GetSerials(s.owner.Seat, s.owner.GetTopology()))
 	}
-	s.requester.send(&wire.Message{
+	s.requester.send(wire.Message{
 		Kind: wire.KindReply, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Epoch: s.Share.Epoch,
 		Status: status, KeyRecord: keyRecord, Payload: payload, Trailer: s.Trailer,
 		Credits: uint16(s.credits), TimeUS: s.owner.Scheduler.Now().UnixMicro(),
@@ -90,6 +90,7 @@ func (s *Session) endSession() {
 	}
 	s.isEnded = true
 	s.stopTimer()
+	s.owner.closeSession(s)
 	if s.Handler != nil {
 		s.Handler.EraseSecrets()
 	}

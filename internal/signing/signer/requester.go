@@ -30,7 +30,8 @@ type requester struct {
 	owner  *Signer
 	id     CoordinatorID
 	origin wire.Origin
-	send   func(*wire.Message)
+	// send takes a value, because a pointer would move each message to the heap.
+	send func(wire.Message)
 
 	// batches is indexed by scheme, and belongs to the goroutine of a Client.
 	batches [keyid.ECDSA + 1]Batch
@@ -46,7 +47,7 @@ func (r *requester) handleMessage(m *wire.Message, size int) (isValid bool) {
 	issuer, isIssuer := protocol.(Issuer)
 	switch {
 	case m.Kind == wire.KindProbe:
-		r.send(&wire.Message{Kind: wire.KindProbeReply, AttemptID: m.AttemptID})
+		r.send(wire.Message{Kind: wire.KindProbeReply, AttemptID: m.AttemptID})
 	case protocol == nil:
 		return false
 	case m.Kind == wire.KindStart && m.Signers.Has(r.owner.Seat):
@@ -104,8 +105,8 @@ func (r *requester) refuseStart(start *wire.Message, status wire.Status, payload
 // runTask runs the work of Schnorr on the connection's reader, which saves a goroutine switch, and limits a connection to
 // one core. This member's own part goes to a worker, so that the starts of the other signers leave first.
 func (r *requester) runTask(serializer *scheduler.Serializer, scheme keyid.Scheme, task func()) {
-	// The caller of Client.Receive restores the stocks itself.
-	if work := task; !r.id.IsClient() {
+	// The caller of Client.Receive restores the stocks itself. A protocol with rounds takes nothing from them.
+	if work := task; !r.id.IsClient() && !wire.HasRounds(scheme) {
 		task = func() {
 			work()
 			r.owner.RestoreStocks()

@@ -53,8 +53,8 @@ type Session struct {
 	owner      *Signer
 	serializer scheduler.Serializer
 	id         sessionID
-	// creatorCount counts a session that has rounds until its expiry. It is constant.
-	creatorCount *admission.Account
+	// key is set if the session has rounds.
+	key sessionKey
 	// requester is nil until the start has arrived.
 	requester *requester
 
@@ -134,7 +134,7 @@ func (s *Session) handleControl(kind wire.Kind) {
 		s.endSession()
 	} else if s.Handler != nil {
 		round, missing := s.inspectStall()
-		s.requester.send(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(missing), round}})
+		s.requester.send(wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(missing), round}})
 	}
 }
 

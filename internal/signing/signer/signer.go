@@ -6,6 +6,7 @@
 package signer
 
 import (
+	"hash/maphash"
 	"maps"
 	"slices"
 	"sync"
@@ -66,10 +67,14 @@ type Signer struct {
 	// messageTimes holds the arrival of each member's last message, as a time.Duration since startTime.
 	messageTimes [seat.Count]atomic.Int64
 	startTime    time.Time
+	keySeed      maphash.Seed
 
 	// mutex is never held while a message is sent or a task runs.
-	mutex    sync.Mutex
-	sessions map[sessionID]*Session
+	mutex sync.Mutex
+	// remembered holds the sessions with rounds until their expiry, and sessions those of them that have not ended.
+	// The latter are few, so the lookup for each round stays in the CPU's cache.
+	remembered map[sessionKey]struct{}
+	sessions   map[sessionKey]*Session
 	// expiring holds the newest sessions. It is nil after their expiry.
 	expiring *expiryGroup
 	// approvals holds the sessions that await a wire.KindApprovalReply, by the AttemptID of their request.
@@ -94,13 +99,14 @@ func (id CoordinatorID) IsClient() bool { return id >= seat.Count }
 // New returns a Signer without protocols. The caller must make it the observer of config.Ring.
 func New(config Config) *Signer {
 	s := &Signer{
-		Config: config, startTime: config.Scheduler.Now(), metrics: newMetrics(config.Registerer), sessions: map[sessionID]*Session{}, sessionQueues: map[admission.Flow]*admission.Queue{},
+		Config: config, startTime: config.Scheduler.Now(), metrics: newMetrics(config.Registerer), sessionQueues: map[admission.Flow]*admission.Queue{},
+		keySeed: maphash.MakeSeed(), remembered: map[sessionKey]struct{}{}, sessions: map[sessionKey]*Session{},
 		requesters: map[CoordinatorID]*requester{}, credentials: map[string]*accounts{}, lastClientID: seat.Count, approvals: map[uint64]*Session{},
 	}
 	for index := range seat.Full.All() {
 		s.peers[index] = &requester{
 			accounts: &accounts{}, owner: s, id: CoordinatorID(index), origin: wire.GetMemberOrigin(index), sessions: map[uint64]*Session{},
-			send: func(m *wire.Message) { config.Send(index, m) },
+			send: func(m wire.Message) { config.Send(index, &m) },
 		}
 		s.requesters[CoordinatorID(index)] = s.peers[index]
 	}
@@ -113,26 +119,8 @@ func (s *Signer) SendOffer(to CoordinatorID, scheme keyid.Scheme, payload []byte
 	recipient := s.requesters[to]
 	s.mutex.Unlock()
 	if recipient != nil {
-		recipient.send(&wire.Message{Kind: wire.KindOffer, Scheme: scheme, Payload: payload})
+		recipient.send(wire.Message{Kind: wire.KindOffer, Scheme: scheme, Payload: payload})
 	}
-}
-
-// openSession returns a new session, or the known one of a protocol that has rounds. Such a session
-// ends after sessionTimeout and is remembered until then, so that late rounds and a repeated start
-// are dropped. It counts in creatorCount, and the result is nil if that is at its limit.
-func (s *Signer) openSession(id sessionID, creatorCount *admission.Account) *Session {
-	if !wire.HasRounds(id.scheme) {
-		return &Session{owner: s, id: id}
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	found := s.sessions[id]
-	if found == nil && s.chargeAccount(creatorCount, 1, maxRememberedSessionCount) {
-		found = &Session{owner: s, id: id, creatorCount: creatorCount}
-		s.sessions[id] = found
-		s.scheduleExpiryLocked(found)
-	}
-	return found
 }
 
 func (s *Signer) chargeAccount(account *admission.Account, amount, budget int) bool {
@@ -157,7 +145,7 @@ func (s *Signer) GetUsage() (usage Usage) {
 	for _, account := range s.credentials {
 		usage.ChargedBytes += account.chargedBytes.GetUsage()
 	}
-	usage.SessionCount = len(s.sessions)
+	usage.SessionCount = len(s.remembered)
 	return usage
 }
 
