@@ -9,6 +9,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 )
 
+// minOffHeapSize halves fill 5 pages. A full group replaces its OT setups every few seconds, so most of their batches are below largeBatchSize.
+const minOffHeapSize = 128
+
 // moveHalves gives b new memory with the b.size halves of parts, and erases those. b may be one of them.
 func (b *batch) moveHalves(parts ...*batch) {
 	moved := b.allocateHalves()[:0]
@@ -23,7 +26,7 @@ func (b *batch) moveHalves(parts ...*batch) {
 // collector would allow as much garbage again, and the reserve would take twice its size.
 // No slice of the result may outlive b, and vole.Half must have no pointers.
 func (b *batch) allocateHalves() []vole.Half {
-	if b.size >= largeBatchSize {
+	if b.size >= minOffHeapSize {
 		// After an error, the heap serves as well.
 		if memory, err := unix.Mmap(-1, 0, b.size*int(unsafe.Sizeof(vole.Half{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err == nil {
 			runtime.AddCleanup(b, func(memory []byte) { _ = unix.Munmap(memory) }, memory) // Only an unknown mapping fails.

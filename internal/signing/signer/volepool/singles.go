@@ -43,7 +43,8 @@ func (l *singleList) removeElement(element *list.Element) *batch {
 }
 
 func (l *singleList) eraseSingles(isSelected func(*batch) bool) {
-	for element, next := l.order.Front(), (*list.Element)(nil); element != nil; element = next {
+	for next := l.order.Front(); next != nil; {
+		element := next
 		if next = element.Next(); isSelected(element.Value.(*batch)) {
 			clear(l.removeElement(element).halves)
 		}
