@@ -3,11 +3,12 @@
 # It prints one line of JSON per phase. It needs ip, unshare and 10 cores: the last 2 are the clients', and the members share the rest.
 #
 # Usage: connections.sh PHASE...
-#   paced    250 new clients per second, each connected for 1 s
-#   burst    all clients at once
-#   distant  100 new clients per second at a round trip of 14 ms, each connected for 4 s, so that it gets its spare ECDSA tickets
-#   signing  paced, and each client signs once with each Schnorr scheme
-#   profile  paced, while each member's CPU profile goes to the file PROFILE_PATH.NODE
+#   paced    250 new clients per second on one member, each connected for 1 s
+#   queued   the same as fast as the member accepts them, 64 at once
+#   burst    all at once, as after the member's restart
+#   distant  100 new clients per second on all members at a round trip of 14 ms, each connected for 4 s, so that it gets its spare ECDSA tickets
+#   signing  250 per second on all members, and each client signs once with each Schnorr scheme
+#   profile  paced, while the member's CPU profile goes to the file PROFILE_PATH
 #
 # Variables:
 #   DILMUN        the binary of the nodes
@@ -24,10 +25,10 @@ if [[ -z ${PROBE:-} ]]; then
   build_program connectioncost "$PROBE" "${SDK_COMMIT:-}"
 fi
 
-# measure_connections takes the phase's name. Further arguments go to the probe.
+# measure_connections takes the phase's name and the number of members that get connections. Further arguments go to the probe.
 measure_connections() {
   # shellcheck disable=SC2046
-  GOGC=off GOMEMLIMIT=2GiB taskset -c "$client_cores" "$PROBE" "${@:2}" $(get_member_pids) | jq -c --arg phase "$1" '{phase: $phase} + .'
+  GOGC=off GOMEMLIMIT=2GiB taskset -c "$client_cores" "$PROBE" "${@:3}" $(get_member_pids | head -n "$2") | jq -c --arg phase "$1" '{phase: $phase} + .'
 }
 
 start_pinned_group
@@ -35,13 +36,14 @@ start_pinned_group
 schnorr_key_ids=$(jq -rs 'map(.key_id) | join(",")' "$work_directory/schnorr.jsonl")
 for phase in "$@"; do
   case $phase in
-  paced) measure_connections paced ;;
-  burst) measure_connections burst -rate 1e9 ;;
-  distant) measure_connections distant -rate 100 -round-trip 14ms -hold 4s ;;
-  signing) measure_connections signing -sign "$schnorr_key_ids" ;;
+  paced) measure_connections paced 1 ;;
+  queued) measure_connections queued 1 -rate 1e9 -concurrency 64 ;;
+  burst) measure_connections burst 1 -rate 1e9 ;;
+  distant) measure_connections distant "$MEMBER_COUNT" -rate 100 -round-trip 14ms -hold 4s ;;
+  signing) measure_connections signing "$MEMBER_COUNT" -sign "$schnorr_key_ids" ;;
   profile)
-    for node in "${members[@]}"; do curl -fsS -o "$PROFILE_PATH.$node" "$(get_admin_url "$node")/debug/pprof/profile?seconds=8" & done
-    measure_connections profile
+    curl -fsS -o "$PROFILE_PATH" "$(get_admin_url 0)/debug/pprof/profile?seconds=8" &
+    measure_connections profile 1 $PROFILE_FLAGS
     wait
     ;;
   *) echo "the phase is '$phase', expected one of those in the header of $0" >&2 && exit 2 ;;

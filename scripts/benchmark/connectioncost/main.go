@@ -2,6 +2,8 @@
 // members are idle after the last close, without their idle load, so it includes deferred work. It also builds in release 82e9f125.
 //
 // Usage: DILMUN_PROFILE=FILE connectioncost [FLAGS] MEMBER_PID...
+//
+// The clients connect only to the members with a PID, from seat 0 on.
 package main
 
 import (
@@ -40,6 +42,7 @@ const (
 var (
 	clientCount = flag.Int("clients", 1000, "the number of clients, each with one connection per member")
 	clientRate  = flag.Float64("rate", 250, "new clients per second")
+	dialCount   = flag.Int("concurrency", 1<<20, "the most clients that connect at once")
 	holdTime    = flag.Duration("hold", time.Second, "the time for which a client stays connected")
 	roundTrip   = flag.Duration("round-trip", 0, "the round trip that a relay adds")
 	keyIDs      = flag.String("sign", "", "key IDs, separated by commas; each client signs once with each")
@@ -115,7 +118,10 @@ func loadConfig() dialer.Config {
 	err := operatorKey.UnmarshalText([]byte(profile.OperatorPublicKey))
 	signed := requireValue(topology.Parse(requireValue(os.ReadFile(profile.TopologyFile)), requireValue(operatorKey, err)))
 	for index, member := range signed.Groups[0].Members {
-		if *roundTrip > 0 {
+		if index >= flag.NArg() {
+			// Its dials fail without a system call.
+			signed.Groups[0].Members[index].APIAddress = ""
+		} else if *roundTrip > 0 {
 			signed.Groups[0].Members[index].APIAddress = startRelay(member.APIAddress)
 		}
 	}
@@ -155,9 +161,11 @@ func main() {
 	startTime, startCPUTime := time.Now(), getMemberCPUTime()
 	var connecting, running sync.WaitGroup
 	connecting.Add(*clientCount)
+	slots := make(chan struct{}, *dialCount)
 	for index := range *clientCount {
 		time.Sleep(time.Until(startTime.Add(time.Duration(float64(index) / *clientRate * float64(time.Second)))))
-		running.Go(func() { runClient(config, connecting.Done) })
+		slots <- struct{}{}
+		running.Go(func() { runClient(config, func() { <-slots; connecting.Done() }) })
 	}
 	connecting.Wait()
 	connectTime := time.Since(startTime)
