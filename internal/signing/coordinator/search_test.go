@@ -26,12 +26,15 @@ func TestThreeCorruptECDSASignersCauseNoRefusalOfADistantClient(t *testing.T) {
 	g := newECDSAGroup(t, 1, seat.Full)
 	g.SetDelay(100 * time.Millisecond)
 	g.AwaitECDSA(g.ConnectClient().StartRequest(keyid.ECDSA))
-	c := g.ConnectClient()
 	alterPsi(g, seat.NewSet(1, 3, 5))
 	refusalCount := 0
-	for ; g.AwaitOutcome(c.StartRequest(keyid.ECDSA)).Err != nil; refusalCount++ {
-		require.Less(t, refusalCount, 4)
-		g.AdvanceTime(11 * time.Second)
+	// Each client searches in another order, and some reach the honest set within their first request.
+	for range 5 {
+		c := g.ConnectClient()
+		for earlierCount := refusalCount; g.AwaitOutcome(c.StartRequest(keyid.ECDSA)).Err != nil; refusalCount++ {
+			require.Less(t, refusalCount-earlierCount, 4)
+			g.AdvanceTime(11 * time.Second)
+		}
 	}
 	testenv.ExpectFailure(t, "Three corrupt ECDSA signers cause refusals", func(t require.TestingT) { require.Zero(t, refusalCount) })
 }
