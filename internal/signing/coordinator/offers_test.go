@@ -16,13 +16,18 @@ import (
 func TestBusyClientRarelyWaitsForNoncesAcrossRefreshes(t *testing.T) {
 	g := signingtest.NewGroup(t, 1)
 	c, random := connectRegionalClient(g), rand.New(rand.NewPCG(1, 1))
-	const requestCount = 2000
+	const requestCount, rampUpCount = 2000, 50
+	var rampUpWaitCount uint64
 	for index := range requestCount {
+		if index == rampUpCount {
+			rampUpWaitCount = c.Counters.NonceWaits.Load()
+		}
 		if index%200 == 199 {
 			g.RefreshShard(keyid.BIP340, seat.Full)
 		}
 		c.StartRequest(keyid.Ed25519)
 		g.AdvanceTime(time.Duration(random.ExpFloat64() * float64(time.Millisecond)))
 	}
-	require.Less(t, int(c.Counters.NonceWaits.Load()), requestCount/80)
+	// The pools of a new connection grow from one nonce within the first 4 round trips.
+	require.Less(t, int(c.Counters.NonceWaits.Load()-rampUpWaitCount), requestCount/250)
 }
