@@ -11,7 +11,7 @@ import (
 const (
 	// maxPoolSize is well below wire.NonceWindow, so that a pooled nonce is not evicted while in use.
 	maxPoolSize = 256
-	// One client may send all of a group's requests, so its bursts exceed a member's.
+	// minClientPoolSize applies while a client's requests overlap. It may send all of a group's requests, so its bursts exceed a member's.
 	minClientPoolSize = 6
 )
 
@@ -32,8 +32,9 @@ type servedWaiter struct {
 // Each output brings one commitment back and each shortage adds some, so the
 // pool grows to the number of concurrent attempts.
 type noncePool struct {
-	isClient  bool
 	isRunning func(attemptID uint64) bool
+	// spareCount offers should remain after takeOffer. It follows the last attempt, so an unused pool costs its signer no further nonce.
+	spareCount int
 
 	// On a client, bootID names the connection, and grows with each one to the same boot.
 	bootID uint64
@@ -66,12 +67,16 @@ func (p *noncePool) takeOffer(a *attempt, switchGeneration uint64) (offer nonceO
 		for len(p.waiters) > 0 && !p.isRunning(p.waiters[0].id) {
 			p.waiters[0], p.waiters = nil, p.waiters[1:]
 		}
-		if p.waiters = append(p.waiters, a); len(p.waiters) == 1 {
-			requestCount = wire.SpareOfferCount
+		// The first waiter's request also serves the next ones, because each message costs a busy signer a read.
+		switch p.waiters = append(p.waiters, a); {
+		case len(p.waiters) == 1:
+			requestCount = byte(max(p.spareCount, wire.SpareOfferCount) + 1)
+		case len(p.waiters) > p.spareCount:
+			requestCount = 1
 		}
-		return nonceOffer{}, false, requestCount + 1
+		return nonceOffer{}, false, requestCount
 	}
-	if len(p.active) == 0 || p.isClient && len(p.active) < minClientPoolSize {
+	if len(p.active) < p.spareCount {
 		requestCount = wire.SpareOfferCount
 	}
 	return offer, true, requestCount

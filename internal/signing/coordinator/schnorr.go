@@ -32,12 +32,12 @@ type frostAttempt struct {
 func newFrostProtocol(owner *Coordinator, scheme keyid.Scheme) *frostProtocol {
 	p := &frostProtocol{owner: owner, scheme: scheme, curve: scheme.GetCurve()}
 	for signer := range p.pools {
-		p.pools[signer] = noncePool{isClient: owner.local == nil, isRunning: owner.machine.IsRunning}
+		p.pools[signer] = noncePool{isRunning: owner.machine.IsRunning}
 	}
 	return p
 }
 
-func (p *frostProtocol) prepareLocked(a *attempt, _ policy.Prepare) {
+func (p *frostProtocol) prepareLocked(a *attempt, action policy.Prepare) {
 	state := &frostAttempt{}
 	a.state = state
 	// A guess that the signers are about to switch epochs is made only once.
@@ -45,7 +45,16 @@ func (p *frostProtocol) prepareLocked(a *attempt, _ policy.Prepare) {
 	if len(a.call.attempts) == 1 {
 		switchGeneration = a.local.SwitchGeneration
 	}
+	spareCount := 1
+	switch isClient := p.owner.local == nil; {
+	case isClient && action.Credits == 1:
+		// The signers are congested, and the reply brings the nonce for the only next attempt.
+		spareCount = 0
+	case isClient && len(p.owner.calls) > 1:
+		spareCount = minClientPoolSize
+	}
 	for signer := range a.signers.All() {
+		p.pools[signer].spareCount = spareCount
 		offer, isFound, requestCount := p.pools[signer].takeOffer(a, switchGeneration)
 		state.offers[a.signers.GetPosition(signer)] = offer
 		if !isFound {
@@ -168,14 +177,19 @@ func (p *frostProtocol) receiveOfferLocked(from seat.Index, payload []byte) (isV
 	if !batch.Decode(payload) {
 		return false
 	}
-	if known := p.pools[from].bootID; known != 0 && !isSameBoot(known, batch.BootID) {
+	pool, knownBootID := &p.pools[from], p.pools[from].bootID
+	if knownBootID != 0 && !isSameBoot(knownBootID, batch.BootID) {
 		p.owner.getECDSA().pool.dropMember(from)
 		p.owner.getECDSA().scheduleRefillLocked()
 	}
-	for _, served := range p.pools[from].addBatch(&batch, p.owner.getActiveGeneration()) {
+	for _, served := range pool.addBatch(&batch, p.owner.getActiveGeneration()) {
 		a := served.waiter
 		a.state.(*frostAttempt).offers[a.signers.GetPosition(from)], a.awaited = served.offer, a.awaited.Without(from)
 		p.owner.reportPreparationLocked(a)
+	}
+	// A renewed connection brings one nonce, whatever the client has used before. A member that has restarted is busy with all its clients.
+	if pool.bootID != knownBootID && isSameBoot(knownBootID, pool.bootID) {
+		p.requestOffersLocked(from, pool.spareCount+1-len(pool.active), 0)
 	}
 	return true
 }

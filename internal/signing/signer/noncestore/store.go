@@ -96,12 +96,12 @@ func (n *Store) getBootID(coordinator signer.CoordinatorID) uint64 {
 	return n.bootID + uint64(coordinator)
 }
 
-// AddClient sends a new client its first nonces.
+// AddClient sends a new client one nonce, so that its first request takes one round trip. It asks for more when it uses that.
 func (n *Store) AddClient(client signer.CoordinatorID) {
 	n.mutex.Lock()
 	n.windows[client] = &window{nonces: map[uint64]issuedNonce{}}
 	n.mutex.Unlock()
-	n.SendOffers(client, stockBatchSize)
+	n.host.SendOffer(client, n.scheme, n.IssueFromStock(client))
 	if prepared := n.preparedGeneration.Load(); prepared > n.activeGeneration.Load() {
 		n.sendBatch(client, prepared, minBatchSize)
 	}
