@@ -8,11 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/dilmun-keyvault/dilmun/internal/network/tcpdial"
 )
 
-// ErrBusy is the error of DialStream after connlimit.BusyAlert.
+// ErrBusy is the error of OpenStream after connlimit.BusyAlert.
 var ErrBusy = errors.New("the listener is busy and dropped the handshake")
 
 // Stream is one framed TLS connection outside the group, with the non-blocking
@@ -30,19 +28,24 @@ type Stream struct {
 	encodeBuffer []byte
 }
 
-// DialStream connects and completes the TLS handshake within ctx. Send fails
-// while maxUnsentSize bytes wait for the kernel.
-func DialStream(ctx context.Context, dialer *net.Dialer, address string, config *tls.Config, maxUnsentSize int) (*Stream, error) {
-	conn, err := tcpdial.Dial(ctx, dialer, address)
-	if err != nil {
-		return nil, err
-	}
+// OpenStream takes over conn, and completes the TLS handshake within ctx. Send fails
+// while maxUnsentSize bytes wait for the kernel. The handshake's last message leaves with the
+// first Send or Receive, which saves the server a wake-up.
+func OpenStream(ctx context.Context, conn net.Conn, config *tls.Config, maxUnsentSize int) (*Stream, error) {
 	s, err := newSocket(conn)
 	if err == nil {
+		s.startBuffering()
+		s.beforeRead = func(bool) { s.flush() }
 		secured := tls.Client(s, config)
 		if err = secured.HandshakeContext(ctx); err == nil {
+			s.beforeRead = func(bool) {
+				s.beforeRead = nil
+				s.flush()
+			}
 			return AcceptStream(secured, maxUnsentSize)
 		}
+		// This sends the alert, if there is one.
+		s.flush()
 		if s.hasBusyAlert {
 			err = ErrBusy
 		}

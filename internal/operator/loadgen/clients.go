@@ -25,8 +25,9 @@ const NaiveTimeout = 2 * time.Second
 // MaxClientCount bounds ClientConfig.ClientCount. Each client holds connections to every node.
 const MaxClientCount = 10_000
 
-// maxOpeningCount is the number of clients that connect at once.
-const maxOpeningCount = 32
+// maxOpeningCount is the number of clients times the number of nodes that connect at once, but at least one client does. With more handshakes
+// than the generator can finish within their timeout, each expires and is repeated (journal/connection-cost.md).
+const maxOpeningCount = 224
 
 var sdkProtocols = map[string]client.Protocol{"grpc": client.ProtocolGRPC, "json": client.ProtocolJSON}
 
@@ -75,7 +76,7 @@ func OpenClients(ctx context.Context, config ClientConfig) (s *ClientSet, err er
 func (s *ClientSet) openSigners(ctx context.Context) error {
 	s.signers = append(s.signers, make([]*client.Client, s.config.ClientCount-1)...)
 	var tasks errgroup.Group
-	tasks.SetLimit(maxOpeningCount)
+	tasks.SetLimit(max(maxOpeningCount/s.GetNodeCount(), 1))
 	for index := 1; index < len(s.signers); index++ {
 		tasks.Go(func() error {
 			signer, err := s.config.openClient(ctx)

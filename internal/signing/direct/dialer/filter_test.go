@@ -25,7 +25,9 @@ func dialClosingListener(t *testing.T, answer string) error {
 			connection.Close()
 		}
 	}()
-	_, err = transport.DialStream(t.Context(), &net.Dialer{}, listener.Addr().String(), &tls.Config{ServerName: "node"}, maxClientUnsentSize)
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	_, err = transport.OpenStream(t.Context(), conn, &tls.Config{ServerName: "node"}, maxClientUnsentSize)
 	require.Error(t, err)
 	return err
 }

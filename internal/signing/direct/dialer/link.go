@@ -14,7 +14,9 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/network/tcpdial"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/direct"
@@ -32,6 +34,9 @@ const (
 	// of its clients. A lost machine or path ends the connection after direct.HandshakeTimeout.
 	maxSilentPingCount = 15
 
+	// maxSpareDialInterval replaces retry.MaxBackoff while the group has a quorum without the member. A returning
+	// member reports for as long that it is degraded, so its handshakes spread over that time at no cost in latency.
+	maxSpareDialInterval = 2 * time.Second
 	// maxRefusedDialInterval applies to a node that answers, because each refusal costs it a handshake.
 	maxRefusedDialInterval = policy.MaxFailurePeriod
 	// minFilteredDialCount dials take about 3 s, which exceeds the restart of a node behind a TCP proxy.
@@ -78,12 +83,26 @@ func (l *link) maintainConnection() {
 		case errors.Is(err, errRefused):
 			interval = min(2*interval, maxRefusedDialInterval)
 		default:
-			// A restarted member should have all handshakes before the requests of the first clients saturate it.
-			interval = min(2*interval, retry.MaxBackoff)
+			interval = min(2*interval, maxSpareDialInterval)
 		}
-		// The jitter separates the clients that lost a member at the same time.
-		_ = wait.Sleep(ctx, interval-rand.N(interval/2)-time.Since(startTime)) // The loop condition checks ctx.
+		// A restarted member that completes a quorum should have all handshakes before the requests of the first clients saturate it.
+		dialTime := startTime.Add(addJitter(interval))
+		for checkTime := startTime; checkTime.Before(dialTime); {
+			checkTime = checkTime.Add(min(addJitter(retry.MaxBackoff), dialTime.Sub(checkTime)))
+			if wait.Sleep(ctx, time.Until(checkTime)) != nil || !errors.Is(err, errRefused) && !l.hasQuorum() {
+				break
+			}
+		}
 	}
+}
+
+// addJitter separates the clients that lost a member at the same time.
+func addJitter(interval time.Duration) time.Duration { return interval - rand.N(interval/2) }
+
+// hasQuorum reports whether 4 members of the link's group are connected, and neither silent nor degraded.
+func (l *link) hasQuorum() bool {
+	group, _ := topology.LocateNode(l.node)
+	return (l.pool.GetConnectedSeats(group) &^ l.pool.GetDegradedSeats(group) &^ l.coordinator.GetSilentSeats()).GetSize() >= seat.Threshold
 }
 
 // recordDial leaves isDown as it is after a connection that was closed in the handshake, as both a busy listener and a firewall do.
@@ -109,16 +128,24 @@ func (l *link) isFiltered() bool { return l.closedDialCount.Load() >= minFiltere
 // when that has failed or must be renewed.
 func (l *link) openConnection() (needsSuccessor <-chan struct{}, err error) {
 	config, address := &l.pool.config, l.getAddress()
+	dialCtx, cancelDial := context.WithTimeout(l.pool.ctx, direct.HandshakeTimeout)
+	defer cancelDial()
+	conn, err := tcpdial.Dial(dialCtx, config.Dialer, address)
+	if err != nil {
+		return nil, err
+	}
+	defer acquireHandshakeSlot(l.pool.ctx)()
 	ctx, cancel := context.WithTimeout(l.pool.ctx, direct.HandshakeTimeout)
 	defer cancel()
 	tlsConfig := pki.NewClientConfig(config.Roots, l.node)
 	tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{direct.ProtocolName}, true
-	stream, err := transport.DialStream(ctx, config.Dialer, address, tlsConfig, maxClientUnsentSize)
+	stream, err := transport.OpenStream(ctx, conn, tlsConfig, maxClientUnsentSize)
 	if err != nil {
 		return nil, err
 	}
 	stream.SetAcknowledgementTimeout(direct.HandshakeTimeout)
 	stopTimeout := context.AfterFunc(ctx, stream.Close)
+	helloTime := time.Now()
 	status, err := l.proveCredential(stream)
 	if !stopTimeout() || err != nil {
 		stream.Close()
@@ -129,7 +156,8 @@ func (l *link) openConnection() (needsSuccessor <-chan struct{}, err error) {
 		time.AfterFunc(coordinator.RequestTimeout, previous.Close)
 	}
 	renewal, requestRenewal := context.WithCancel(context.Background())
-	l.handleStatus(&status, 0, requestRenewal)
+	// The hello's round trip saves the member a probe. The next ping corrects one that a busy listener has lengthened.
+	l.handleStatus(&status, time.Since(helloTime), requestRenewal)
 	go l.receiveFrames(stream, address, requestRenewal)
 	return renewal.Done(), nil
 }

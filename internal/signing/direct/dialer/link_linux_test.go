@@ -63,7 +63,9 @@ func TestConnectionWhoseDataStaysUnacknowledgedIsReplacedBeforeItsPingsExpire(t 
 
 func TestSilentConnectionOutlastsAPauseAndIsThenClosed(t *testing.T) {
 	l := newLinkToPausedNode(t)
-	stream, err := transport.DialStream(t.Context(), &net.Dialer{}, l.getAddress(), pki.NewClientConfig(pki.AnyAuthority, 0), maxClientUnsentSize)
+	conn, err := net.Dial("tcp", l.getAddress())
+	require.NoError(t, err)
+	stream, err := transport.OpenStream(t.Context(), conn, pki.NewClientConfig(pki.AnyAuthority, 0), maxClientUnsentSize)
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)

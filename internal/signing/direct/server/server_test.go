@@ -166,7 +166,9 @@ func (g *testGroup) signMessage(pool *dialer.Pool, credentialID string) error {
 func (g *testGroup) dialNode(node int) *transport.Stream {
 	config := pki.NewClientConfig(g.roots, node)
 	config.NextProtos = []string{direct.ProtocolName}
-	stream, err := transport.DialStream(g.t.Context(), &net.Dialer{}, g.topology.Load().GetMember(node).APIAddress, config, direct.MaxFrameSize*2)
+	conn, err := net.Dial("tcp", g.topology.Load().GetMember(node).APIAddress)
+	require.NoError(g.t, err)
+	stream, err := transport.OpenStream(g.t.Context(), conn, config, direct.MaxFrameSize*2)
 	require.NoError(g.t, err)
 	g.t.Cleanup(stream.Close)
 	return stream
