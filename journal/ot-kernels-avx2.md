@@ -85,7 +85,8 @@ A wrong guess: the sums would hide behind AES in the two idle pipes. The process
 
 ## What stands in the way
 
-A VOLE takes 1.2 times its limit on an idle core, which is 0.84 ms per signature. In a saturated group on the shared host, before the last 4 changes, the OT code and all hashes took 1.55 ms, 48% of the user time.
+A VOLE takes 1.2 times its limit on an idle core, which is 0.84 ms per signature. In a saturated group on the shared host, the OT code and all hashes took 1.5 ms, 47% of the user time (one run).
+AES rounds were 1.7 times slower there, and SHA-256 1.4 times, which suggests busy sibling threads. The last 4 changes lowered the OT code from 5.77 to 5.32 times the samples of its AES rounds.
 The rest needs other messages or more code of our own (all estimated):
 
 | option | gain | why not |
