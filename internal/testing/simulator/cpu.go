@@ -1,8 +1,10 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -25,8 +27,9 @@ const (
 	ecdsaStartCost     = 400 * time.Microsecond
 	ecdsaOpeningCost   = 120 * time.Microsecond
 	ecdsaSignatureCost = seat.Threshold*(ecdsaStartCost+shareCost+(seat.Threshold-1)*ecdsaOpeningCost) + 44*messageCost
-	// handshakeCost is the server's part of TLS 1.3, the credential's proof and the first nonces.
-	handshakeCost = time.Millisecond
+	// handshakeCost is the server's part of TLS 1.3 and the credential's proof. With 16 nonces it takes 1 ms, of which a profile gives them 37%.
+	handshakeCost = 630 * time.Microsecond
+	nonceCost     = (time.Millisecond - handshakeCost) / 16
 )
 
 const timeSlice = 10 * time.Millisecond
@@ -58,6 +61,15 @@ func (p *process) chargeShare(record signing.AuditRecord) {
 	p.chargeCPU(shareCost)
 	if record.Coordinator != wire.OriginClient && record.Coordinator != wire.GetMemberOrigin(p.node.Seat) {
 		p.chargeCPU(credentialCost)
+	}
+}
+
+// chargeOffer charges the nonces that a client gets with its connection or on request.
+func (p *process) chargeOffer(payload []byte) {
+	var m wire.Message
+	var batch wire.NonceBatch
+	if m.Decode(slices.Clone(payload)) && m.Kind == wire.KindOffer && !wire.HasRounds(m.Scheme) && batch.Decode(m.Payload) {
+		p.chargeCPU(nonceCost * time.Duration(len(batch.Commitments)/frost.CommitmentSize))
 	}
 }
 

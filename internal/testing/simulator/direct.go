@@ -120,6 +120,9 @@ func (c *directClient) connectNode(n *Node) {
 			return cmp.Or(request.Validate(), request.CheckRole(n.topology.Topology))
 		},
 		Send: func(payload []byte) {
+			if c.hasHandshakes {
+				p.chargeOffer(payload)
+			}
 			if c.alterPayload != nil {
 				payload = c.alterPayload(n.Seat, payload)
 			}
