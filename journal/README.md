@@ -88,6 +88,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [What a node locks in memory](locked-memory.md)
 - [Transport between members](transport.md)
 - [Limits on unauthenticated connections](connection-limits.md)
+- [The cost of a connection, and 1,000 clients](connection-cost.md)
 - [Forgotten connections and silent nameservers](dead-connections.md)
 
 ## API and SDKs

@@ -961,3 +961,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 8923bedb | A fixture's stored session generation must sign, instead of being equal to the record's. | The record's now changes with time. One of format 6 that is older than 29 days must be recognized. |
 | c8973291 | A move from a backup must keep the other side's setting in all 5 cases. | Two cases required its loss. |
 | a84686bb, 600e64ea, d4e76742 | Five expected failures became plain tests with new steps, because the fixes added a beacon and fields. | Each asserts the same outcome, and more. The test of the move no longer requires a list of discarded values, which a new one does. |
+| 468e1713 | `TestThreeCorruptECDSASignersCauseNoRefusalOfADistantClient` has 5 clients instead of 1. | With other random numbers, one client found the honest set at once, so the expected failure did not show. Each keeps the bound of 4 refusals. |
+| d4615595 | `TestBusyClientRarelyWaitsForNoncesAcrossRefreshes` allows 7 waits after the first 50 requests, instead of 24 in all. | As strict for refreshes, since the first 50 had 17. **Weaker for those 50**, which [now have 37](connection-cost.md#what-a-request-costs-now). |
+| 6c28f6e1 | Three tests of direct connections dial themselves, and call `OpenStream`. | No assertion changed. |
+| 4429add6 | A simulated handshake costs 0.63 ms and each offered nonce 0.023 ms, instead of 1 ms and nothing. | The same for the 16 nonces of 82e9f125, and stricter for later ones. **A reconnection is now cheaper**, as [measured](connection-cost.md). Each scenario passed on its seed before and after. |

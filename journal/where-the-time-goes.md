@@ -56,7 +56,7 @@ The cuts took about 1 s to apply, so each "first 5 s" is a window of 6 s. The no
   With exactly 4 members, no signer can replace a slow one. Refusals are not counted by group, so others may have had some.
 - 87 sign-ups were refused, all within the first windows. Their p99 was 0.6 s above the floor when healthy, and otherwise 0.9 to 3 s, or a refusal.
 - A signature took 6 ms of the nodes' CPU time, with the sign-ups' share.
-- **1,000 clients did not start.** With 25 per generator, each holds 7,000 connections. The generators were 95% busy, mostly in the kernel and the tunnels, and missed a start 60 s later by 1 to 3 minutes; the cuts of the regions fell into that time. The servers were 65% idle. The run above has 2 clients per generator.
+- **1,000 clients did not start.** With 25 per generator, each holds 7,000 connections. The generators were 95% busy, mostly in the kernel and the tunnels, and missed a start 60 s later by 1 to 3 minutes; the cuts of the regions fell into that time. The servers were 65% idle. The run above has 2 clients per generator. [The cause](connection-cost.md#why-1000-clients-did-not-start) was found later.
 
 ### Concurrent bulk creations
 
