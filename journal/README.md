@@ -42,6 +42,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Threshold ECDSA](ecdsa.md)
 - [The VOLE with digits](vole.md)
 - [The CPU time of an ECDSA signature](ecdsa-cost.md)
+- [The messages and sessions of an ECDSA signature with 4 members](ecdsa-messages.md)
 - [The OT kernels on 512 bits](ot-kernels.md)
 - [The OT kernels on AVX2](ot-kernels-avx2.md)
 - [Cheaper base OTs](base-ot.md)
