@@ -86,3 +86,16 @@ func TestBackgroundTasksRunOnEveryProcessor(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return startedCount.Load() == int64(processors.GetMaxCount()) }, time.Minute, time.Millisecond)
 }
+
+func TestBackgroundWorkersFollowTheProcessorCount(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	pool := StartWorkerPool()
+	defer pool.StopWorkers()
+	for _, step := range []struct{ processorCount, workerCount int }{{2, 3}, {1, 1}, {3, 5}} {
+		runtime.GOMAXPROCS(step.processorCount)
+		require.Eventually(t, func() bool {
+			pool.SubmitBackground(func() {})
+			return pool.backgroundWorkerCount.Load() == int64(step.workerCount)
+		}, time.Minute, time.Millisecond)
+	}
+}

@@ -2,6 +2,7 @@
 package scheduler
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,11 +55,11 @@ type WriteBatch interface {
 type WorkerPool struct {
 	System
 	// Writes may be set before the first task.
-	Writes                 WriteBatch
-	tasks, backgroundTasks chan func()
-	stopped                chan struct{}
-	workers                sync.WaitGroup
-	workerCount            atomic.Int64
+	Writes                             WriteBatch
+	tasks, backgroundTasks             chan func()
+	stopped                            chan struct{}
+	workers                            sync.WaitGroup
+	workerCount, backgroundWorkerCount atomic.Int64
 }
 
 // StartWorkerPool starts the workers. The caller must call StopWorkers.
@@ -68,13 +69,19 @@ func StartWorkerPool() *WorkerPool {
 	return pool
 }
 
-// addWorkers starts one worker and one background worker per CPU. It also follows a CPU quota that is raised later.
+// addWorkers starts one worker per CPU, and the background workers. It also follows a CPU quota that is raised later.
 func (p *WorkerPool) addWorkers() {
 	for count := p.workerCount.Load(); count < int64(processors.GetMaxCount()) && p.workerCount.CompareAndSwap(count, count+1); count++ {
 		p.workers.Go(p.runWorker)
+	}
+	for count := p.backgroundWorkerCount.Load(); count < getMaxBackgroundWorkerCount() && p.backgroundWorkerCount.CompareAndSwap(count, count+1); count++ {
 		p.workers.Go(p.runBackgroundWorker)
 	}
 }
+
+// getMaxBackgroundWorkerCount follows the processors that run now. A single one polls the network only after every worker has yielded, so it gets one.
+// Several get spare workers, because a thread that finds no goroutine sleeps, and the kernel may then wake it on a busy core.
+func getMaxBackgroundWorkerCount() int64 { return 2*int64(runtime.GOMAXPROCS(0)) - 1 }
 
 func (p *WorkerPool) runTask(task func()) {
 	task()
@@ -110,6 +117,9 @@ func (p *WorkerPool) runBackgroundWorker() {
 		case task := <-p.backgroundTasks:
 			processors.YieldToForeground()
 			p.runTask(task)
+			if count := p.backgroundWorkerCount.Load(); count > getMaxBackgroundWorkerCount() && p.backgroundWorkerCount.CompareAndSwap(count, count-1) {
+				return
+			}
 		case <-p.stopped:
 			return
 		}
