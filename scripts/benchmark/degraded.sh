@@ -3,7 +3,7 @@
 # It prints one line of JSON per phase. It needs ip, unshare and 10 cores: the last 2 are the generator's, and the members share the rest.
 #
 # Usage: degraded.sh PHASE[:RATE]...
-#   saturate:2600  ECDSA alone. Above the capacity, signed_per_s is the saturated rate, if the reserve is spent: OT takes about 215 kB per signature
+#   saturate:2600  ECDSA alone. Above the capacity, signed_per_s is the saturated rate, if no reserve shrinks: made_per_used, a ratio of VOLEs, is then 1 or more
 #   mix:500        half ECDSA and half Ed25519
 #   busy:500       the same, and 600 ECDSA signatures/s on one key
 #   schnorr:500    Ed25519 and BIP-340
@@ -25,10 +25,12 @@ readonly half_ecdsa=ed25519=1,ecdsa-secp256k1=1
 
 # sample_members prints the counters whose differences describe a phase. Steal and idle time are those of the members' cores.
 sample_members() {
-  local ticks
+  local ticks voles
   ticks=$(awk -v cores=" ${cores[*]:0:node_core_count} " '$1 ~ /^cpu[0-9]/ && index(cores, " " substr($1, 4) " ") {
     idle += $5; steal += $9; for (i = 2; i <= 9; i++) total += $i } END { print "idle:", idle, ", steal:", steal, ", total:", total }' /proc/stat)
-  jq -nc "{$ticks, bytes: $(get_loopback_bytes), reserve_ratio: $(curl -fsS "$(get_admin_url 0)/metrics" | awk '/^dilmun_signing_ecdsa_reserve_ratio/ { print $2 }')}"
+  voles=$(for node in "${members[@]}"; do curl -fsS "$(get_admin_url "$node")/metrics"; done |
+    awk '/^dilmun_signing_ecdsa_voles_made_total/ { made += $2 } /^dilmun_signing_ecdsa_voles_total/ { used += $2 } END { printf "made: %.0f, used: %.0f", made, used }')
+  jq -nc "{$ticks, $voles, bytes: $(get_loopback_bytes)}"
 }
 
 # measure_load takes the phase's name and its rate. Further arguments go to dilmun bench.
@@ -52,7 +54,8 @@ measure_load() {
     {phase: $phase, signed_per_s: (.sign_count / .duration_s | round), cpu_ms: (.cpu_ms_per_signature // 0 | round_to_hundredths),
      invalid: .invalid_count, refused: .refused_count,
      p50_p99_p999_ms: (.schemes + .classes | map_values([.p50_ms, .p99_ms, .p999_ms] | map(round_to_hundredths))),
-     kb: (($last.bytes - $first.bytes) / ([.sign_count, 1] | max) / 1000 | round), reserve_ratio: ($first.reserve_ratio | round_to_hundredths),
+     kb: (($last.bytes - $first.bytes) / ([.sign_count, 1] | max) / 1000 | round),
+     made_per_used: (($last.made - $first.made) / ([$last.used - $first.used, 1] | max) | round_to_hundredths),
      idle_percent: get_percent("idle"), steal_percent: get_percent("steal"), resident_mb: $resident_mb}' "$work_directory/summary.json"
 }
 
