@@ -11,11 +11,11 @@ import (
 type half = archsimd.Uint64x8
 
 func loadHalf(v *Vector, index uint) half {
-	return archsimd.LoadUint8x64Array((*[64]byte)(v[index%2*64:])).AsUint64x8()
+	return archsimd.LoadUint8x64Array((*[64]byte)(v[index%2*64:])).ReshapeToUint64s()
 }
 
 func storeHalf(v *Vector, index uint, value half) {
-	value.AsUint8x64().StoreArray((*[64]byte)(v[index%2*64:]))
+	value.ReshapeToUint8s().StoreArray((*[64]byte)(v[index%2*64:]))
 }
 
 // encryptAVX512 keeps the round keys in registers. The processor overlaps consecutive vectors.
@@ -27,17 +27,17 @@ func (k *roundKeys) encryptAVX512(output, input []Vector, tweak Tweak, lanes *Ve
 	base := archsimd.BroadcastUint64x8(tweak.Sequence).InterleaveLoGrouped(archsimd.BroadcastUint64x8(tweak.getHighWord()))
 	lowerTweaks, upperTweaks := loadHalf(lanes, 0).Xor(base), loadHalf(lanes, 1).Xor(base)
 	keys := (*[roundCount + 1]archsimd.Uint32x16)(unsafe.Pointer(k))
-	k0, k1, k2, k3, k4, k5, k6, k7, k8, k9, k10 := keys[0].AsUint64x8(), keys[1], keys[2], keys[3], keys[4], keys[5], keys[6], keys[7], keys[8], keys[9], keys[10]
+	k0, k1, k2, k3, k4, k5, k6, k7, k8, k9, k10 := keys[0].ReshapeToUint64s(), keys[1], keys[2], keys[3], keys[4], keys[5], keys[6], keys[7], keys[8], keys[9], keys[10]
 	output = output[:len(input)]
 	for i := range input {
 		lower, upper := loadHalf(&input[i], 0).Xor(lowerTweaks), loadHalf(&input[i], 1).Xor(upperTweaks)
-		a, b := lower.Xor(k0).AsUint8x64().AESEncryptOneRound(k1), upper.Xor(k0).AsUint8x64().AESEncryptOneRound(k1)
+		a, b := lower.Xor(k0).ReshapeToUint8s().AESEncryptOneRound(k1), upper.Xor(k0).ReshapeToUint8s().AESEncryptOneRound(k1)
 		a, b = a.AESEncryptOneRound(k2).AESEncryptOneRound(k3), b.AESEncryptOneRound(k2).AESEncryptOneRound(k3)
 		a, b = a.AESEncryptOneRound(k4).AESEncryptOneRound(k5), b.AESEncryptOneRound(k4).AESEncryptOneRound(k5)
 		a, b = a.AESEncryptOneRound(k6).AESEncryptOneRound(k7), b.AESEncryptOneRound(k6).AESEncryptOneRound(k7)
 		a, b = a.AESEncryptOneRound(k8).AESEncryptOneRound(k9), b.AESEncryptOneRound(k8).AESEncryptOneRound(k9)
-		storeHalf(&output[i], 0, a.AESEncryptLastRound(k10).AsUint64x8().Xor(lower.And(mask)))
-		storeHalf(&output[i], 1, b.AESEncryptLastRound(k10).AsUint64x8().Xor(upper.And(mask)))
+		storeHalf(&output[i], 0, a.AESEncryptLastRound(k10).ReshapeToUint64s().Xor(lower.And(mask)))
+		storeHalf(&output[i], 1, b.AESEncryptLastRound(k10).ReshapeToUint64s().Xor(upper.And(mask)))
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -57,7 +57,7 @@ func addLeavesAVX512(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, we
 
 // addHalves finds leaf x at l[2x].
 func addHalves(l *[2*LeafCount - 1]half, m0, m1, m2, m3 half) (totalLower, totalUpper, lower, upper half) {
-	average := func(x, y half) half { return x.AsUint16x32().Average(y.AsUint16x32()).AsUint64x8() }
+	average := func(x, y half) half { return x.ReshapeToUint16s().Average(y.ReshapeToUint16s()).ReshapeToUint64s() }
 	averageFour := func(a, b, c, d half) (odd, upper, all half) {
 		return average(b, d), average(c, d), average(average(a, b), average(c, d))
 	}

@@ -23,7 +23,7 @@ func (s *partialSums) setSums(a, b, c, d, e, f, g, h quarter) {
 	cd, gh := c.Add(d), g.Add(h)
 	efgh := e.Add(f).Add(gh)
 	s.sums[0], s.sums[1], s.sums[2], s.sums[3] = b.Add(d).Add(f.Add(h)), cd.Add(gh), efgh, a.Add(b).Add(cd).Add(efgh)
-	average := func(x, y quarter) archsimd.Uint16x16 { return x.AsUint16x16().Average(y.AsUint16x16()) }
+	average := func(x, y quarter) archsimd.Uint16x16 { return x.ReshapeToUint16s().Average(y.ReshapeToUint16s()) }
 	cdMean, ghMean := average(c, d), average(g, h)
 	efghMean := average(e, f).Average(ghMean)
 	s.means[0], s.means[1], s.means[2], s.means[3] = average(b, d).Average(average(f, h)), cdMean.Average(ghMean), efghMean, average(a, b).Average(cdMean).Average(efghMean)
@@ -40,11 +40,11 @@ func (s *Sums) viewFromQuarter(index int) *sumQuarters {
 func finishSums(lower, upper *partialSums, masks *levelQuarters, totals, weighted *sumQuarters) {
 	m0, m1, m2, m3 := masks[0], masks[4], masks[8], masks[12]
 	// The 8 leaves of bit b have the weight 2^b, and Upper has 2^32. A complement is almost a negation.
-	estimate := lower.means[0].Average(upper.means[0]).AsUint64x4().ShiftAllRight(29).Xor(m0).
-		Add(lower.means[1].Average(upper.means[1]).AsUint64x4().ShiftAllRight(28).Xor(m1)).
-		Add(lower.means[2].Average(upper.means[2]).AsUint64x4().ShiftAllRight(27).Xor(m2).
-			Add(upper.means[3].AsUint64x4().ShiftAllRight(26).Xor(m3)))
-	totalEstimate := lower.means[3].Average(upper.means[3]).AsUint64x4().ShiftAllRight(28)
+	estimate := lower.means[0].Average(upper.means[0]).ReshapeToUint64s().ShiftAllRight(29).Xor(m0).
+		Add(lower.means[1].Average(upper.means[1]).ReshapeToUint64s().ShiftAllRight(28).Xor(m1)).
+		Add(lower.means[2].Average(upper.means[2]).ReshapeToUint64s().ShiftAllRight(27).Xor(m2).
+			Add(upper.means[3].ReshapeToUint64s().ShiftAllRight(26).Xor(m3)))
+	totalEstimate := lower.means[3].Average(upper.means[3]).ReshapeToUint64s().ShiftAllRight(28)
 	sum := lower.sums[0].Add(upper.sums[0]).Xor(m0).Sub(m0).
 		Add(lower.sums[1].Add(upper.sums[1]).Xor(m1).Sub(m1).ShiftAllLeft(1)).
 		Add(lower.sums[2].Add(upper.sums[2]).Xor(m2).Sub(m2).ShiftAllLeft(2).

@@ -36,7 +36,7 @@ func (k *roundKeys) runInnerRounds(a, b, c, d, e, f, g, h state) (_, _, _, _, _,
 
 // startPermutation is Permute without the last round.
 func (k *roundKeys) startPermutation(x *vectorPair) (_, _, _, _, _, _, _, _ state) {
-	first := k[0].lower.AsUint8x32()
+	first := k[0].lower.ReshapeToUint8s()
 	return k.runInnerRounds(x[0].Xor(first), x[1].Xor(first), x[2].Xor(first), x[3].Xor(first), x[4].Xor(first), x[5].Xor(first), x[6].Xor(first), x[7].Xor(first))
 }
 
@@ -51,7 +51,7 @@ func (p *Permutation) expandNodesVAES(lower, upper []Vector, tweak Tweak, mask, 
 	k := &p.roundKeys
 	// The last round of Permute also adds the tweak and the first key of Hash.
 	first, _ := k.getOuterKeys(tweak)
-	middle, total := first.Xor(k[roundCount].lower.AsUint8x32()), asStates(sum)
+	middle, total := first.Xor(k[roundCount].lower.ReshapeToUint8s()), asStates(sum)
 	total[0], total[1], total[2], total[3] = state{}, state{}, state{}, state{}
 	for i := 0; i < len(lower); i += 2 {
 		k.expandPair(asPair(lower[i:]), asPair(upper[i:]), middle, asStates(mask), total)
@@ -64,7 +64,7 @@ func (k *roundKeys) expandPair(x, y *vectorPair, middle state, mask, total *[qua
 	a, b, c, d, e, f, g, h := k.startPermutation(x)
 	lanes := asStates(&laneIndexes)
 	finishPermute := func(i int, s, t state) (_, _ state) {
-		key := middle.Xor(lanes[i]).AsUint32x8()
+		key := middle.Xor(lanes[i]).ReshapeToUint32s()
 		s, t = s.AESEncryptLastRound(key), t.AESEncryptLastRound(key)
 		y[i], y[i+quarterCount] = s, t
 		return s, t
@@ -74,10 +74,10 @@ func (k *roundKeys) expandPair(x, y *vectorPair, middle state, mask, total *[qua
 	c, g = finishPermute(2, c, g)
 	d, h = finishPermute(3, d, h)
 	a, b, c, d, e, f, g, h = k.runInnerRounds(a, b, c, d, e, f, g, h)
-	last := k[0].lower.Xor(k[roundCount].lower).AsUint8x32()
+	last := k[0].lower.Xor(k[roundCount].lower).ReshapeToUint8s()
 	splitNode := func(i int, s state) state {
 		parent := x[i]
-		child := s.AESEncryptLastRound(parent.And(mask[i%quarterCount]).Xor(y[i]).Xor(last).AsUint32x8())
+		child := s.AESEncryptLastRound(parent.And(mask[i%quarterCount]).Xor(y[i]).Xor(last).ReshapeToUint32s())
 		x[i], y[i] = parent.Xor(child), child
 		return child
 	}
@@ -92,7 +92,9 @@ func (k *roundKeys) hashEightLeaves(leaves *eightLeaves, first, last state) (_, 
 	x := (*[len(leaves)]state)(unsafe.Pointer(leaves))
 	a, b, c, d, e, f, g, h := k.runInnerRounds(x[0].Xor(first), x[4].Xor(first), x[8].Xor(first), x[12].Xor(first),
 		x[16].Xor(first), x[20].Xor(first), x[24].Xor(first), x[28].Xor(first))
-	finishHash := func(s state, i int) quarter { return s.AESEncryptLastRound(x[i].Xor(last).AsUint32x8()).AsUint64x4() }
+	finishHash := func(s state, i int) quarter {
+		return s.AESEncryptLastRound(x[i].Xor(last).ReshapeToUint32s()).ReshapeToUint64s()
+	}
 	return finishHash(a, 0), finishHash(b, 4), finishHash(c, 8), finishHash(d, 12), finishHash(e, 16), finishHash(f, 20), finishHash(g, 24), finishHash(h, 28)
 }
 

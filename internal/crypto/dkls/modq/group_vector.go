@@ -91,11 +91,13 @@ func asVectors(elements []Element) *[laneCount]vector {
 }
 
 // multiplyLimbs multiplies the lower halves of the words of a and b.
-func multiplyLimbs(a, b vector) vector { return a.AsUint32x8().MulWidenEven(b.AsUint32x8()) }
+func multiplyLimbs(a, b vector) vector {
+	return a.ReshapeToUint32s().MulWidenEven(b.ReshapeToUint32s())
+}
 
 func loadFactors(factors []uint8) vector {
 	indexes := archsimd.LoadInt8x32Array(&constants.factorIndexes)
-	return archsimd.BroadcastUint32x8(binary.LittleEndian.Uint32(factors)).AsUint8x32().PermuteOrZeroGrouped(indexes).AsUint64x4()
+	return archsimd.BroadcastUint32x8(binary.LittleEndian.Uint32(factors)).ReshapeToUint8s().PermuteOrZeroGrouped(indexes).ReshapeToUint64s()
 }
 
 // transposeWords exchanges word j of argument i with word i of argument j.
@@ -173,8 +175,8 @@ func (l *columns) setWeightedSums(addends *[laneCount]vector, weights []int64, s
 	for k, e, weight := 0, addends, int64(1); ; k++ {
 		factor := archsimd.BroadcastInt64x4(weight)
 		addElement := func(lower, upper archsimd.Int64x4, element vector) (_, _ archsimd.Int64x4) {
-			limbs := element.AsInt32x8().Xor(signBits)
-			return lower.Add(limbs.MulWidenEven(factor.AsInt32x8())), upper.Add(limbs.PermuteScalarsGrouped(1, 1, 3, 3).MulWidenEven(factor.AsInt32x8()))
+			limbs := element.ReshapeToUint32s().BitsToInt32().Xor(signBits)
+			return lower.Add(limbs.MulWidenEven(factor.ToBits().ReshapeToUint32s().BitsToInt32())), upper.Add(limbs.PermuteScalarsGrouped(1, 1, 3, 3).MulWidenEven(factor.ToBits().ReshapeToUint32s().BitsToInt32()))
 		}
 		lower0, upper0 = addElement(lower0, upper0, e[0])
 		lower1, upper1 = addElement(lower1, upper1, e[1])
@@ -237,9 +239,9 @@ func (c *vectorCombiner) setCoefficients(e, a, b Element) {
 		a, b = a.multiplyByPower(shortWidth), b.multiplyByPower(shortWidth)
 	}
 	for i, limb := range splitIntoLimbs(e) {
-		c.e[i] = archsimd.BroadcastUint32x8(limb).AsUint64x4()
+		c.e[i] = archsimd.BroadcastUint32x8(limb).ReshapeToUint64s()
 		for j := range limbs[0] {
-			c.a[i][j], c.b[i][j] = archsimd.BroadcastUint32x8(limbs[0][j][i]).AsUint64x4(), archsimd.BroadcastUint32x8(limbs[1][j][i]).AsUint64x4()
+			c.a[i][j], c.b[i][j] = archsimd.BroadcastUint32x8(limbs[0][j][i]).ReshapeToUint64s(), archsimd.BroadcastUint32x8(limbs[1][j][i]).ReshapeToUint64s()
 		}
 	}
 	archsimd.ClearAVXUpperBits()
@@ -288,10 +290,10 @@ func (c *vectorCombiner) combine(output []byte, factors []uint8, x, y, z []Eleme
 
 // addProducts adds x times 5 limbs to sums, which are columns of shortWidth bits. Register si holds the pending part of column j + i.
 func addProducts(sums *[len(shortLimbs{}) + 4]vector, x *shortLimbs, y *[5]vector) {
-	y0, y1, y2, y3, y4 := y[0].AsUint32x8(), y[1].AsUint32x8(), y[2].AsUint32x8(), y[3].AsUint32x8(), y[4].AsUint32x8()
+	y0, y1, y2, y3, y4 := y[0].ReshapeToUint32s(), y[1].ReshapeToUint32s(), y[2].ReshapeToUint32s(), y[3].ReshapeToUint32s(), y[4].ReshapeToUint32s()
 	s0, s1, s2, s3 := sums[0], sums[1], sums[2], sums[3]
 	addRow := func(j int) {
-		limb := x[j].AsUint32x8()
+		limb := x[j].ReshapeToUint32s()
 		sums[j] = s0.Add(limb.MulWidenEven(y0))
 		s0, s1, s2, s3 = s1.Add(limb.MulWidenEven(y1)), s2.Add(limb.MulWidenEven(y2)), s3.Add(limb.MulWidenEven(y3)), sums[j+4].Add(limb.MulWidenEven(y4))
 	}
