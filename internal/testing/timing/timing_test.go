@@ -80,7 +80,7 @@ func listSubjects(t *testing.T) map[string]timing.Subject {
 		}
 		subjects[c.String()+"/PartialSignature"] = newSigningSubject(t, point)
 	}
-	subjects["vole/Sums"], subjects["vole/Trees"] = prepareSums, prepareTrees
+	subjects["vole/Sums"], subjects["vole/Trees"], subjects["vole/Extension"] = prepareSums, prepareTrees, prepareExtension
 	return subjects
 }
 
@@ -132,6 +132,22 @@ func prepareTrees(isFixed bool) func() {
 		}
 		permutation.ExpandNodes(scratch[:], leaves[:2], leaves[2:4], 1, blocks.Tweak{}, &masks[0], &leaves[4])
 		permutation.AddHashes(&scratch, &leaves, 1, blocks.Tweak{}, &masks, &totals, &weighted)
+	}
+}
+
+// prepareExtension covers the steps on an OT extension's secret seeds and columns.
+func prepareExtension(isFixed bool) func() {
+	var permutation blocks.Permutation
+	permutation.SetKey(blocks.Block{})
+	var seeds, scratch [blocks.LeafCount]blocks.Vector
+	var columns blocks.Matrix
+	copy(blocks.AsBytes(seeds[:]), drawBytes(len(seeds)*blocks.VectorSize, isFixed))
+	inputs := [blocks.ColumnLength][]blocks.Vector(slices.Repeat([][]blocks.Vector{seeds[:]}, blocks.ColumnLength))
+	return func() {
+		permutation.XorHashes(&scratch, &seeds, blocks.Tweak{}, &columns[blocks.Depth], (*[blocks.Depth]blocks.Vector)(columns[:]))
+		blocks.HashColumns(columns[:], &inputs, blocks.Block{})
+		blocks.Xor(&columns[0], &columns[0], &seeds[0])
+		blocks.Transpose(&columns)
 	}
 }
 
