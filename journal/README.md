@@ -45,6 +45,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [The messages and sessions of an ECDSA signature with 4 members](ecdsa-messages.md)
 - [The OT kernels on 512 bits](ot-kernels.md)
 - [The OT kernels on AVX2](ot-kernels-avx2.md)
+- [A review of the AVX2 code](avx2-review.md)
 - [Cheaper base OTs](base-ot.md)
 - [ECDSA in 3 message delays, and the cost around its rounds](ecdsa-tickets.md)
 - [ECDSA's tail under faults, and the VOLE pool](ecdsa-tail.md)
