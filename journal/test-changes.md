@@ -965,3 +965,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | d4615595 | `TestBusyClientRarelyWaitsForNoncesAcrossRefreshes` allows 7 waits after the first 50 requests, instead of 24 in all. | As strict for refreshes, since the first 50 had 17. **Weaker for those 50**, which [now have 37](connection-cost.md#what-a-request-costs-now). |
 | 6c28f6e1 | Three tests of direct connections dial themselves, and call `OpenStream`. | No assertion changed. |
 | 4429add6 | A simulated handshake costs 0.63 ms and each offered nonce 0.023 ms, instead of 1 ms and nothing. | The same for the 16 nonces of 82e9f125, and stricter for later ones. **A reconnection is now cheaper**, as [measured](connection-cost.md). Each scenario passed on its seed before and after. |
+| f7ad3c91, 2187c8a4, 09c810df | The tests of `lanes`, `curve`, `blocks` and `modq` follow the new signatures, and run with each instruction set. | Stricter, with the same seeds and counts. A second model checked it. |
