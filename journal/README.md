@@ -50,6 +50,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [ECDSA in 3 message delays, and the cost around its rounds](ecdsa-tickets.md)
 - [ECDSA's tail under faults, and the VOLE pool](ecdsa-tail.md)
 - [A minimum reserve, the pool's cost, and a slow member](minimum-reserve.md)
+- [OT on every core, behind the requests](background-work.md)
 - [ECDSA across a long round trip](long-round-trips.md)
 
 ## Refresh and theft

@@ -966,3 +966,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 6c28f6e1 | Three tests of direct connections dial themselves, and call `OpenStream`. | No assertion changed. |
 | 4429add6 | A simulated handshake costs 0.63 ms and each offered nonce 0.023 ms, instead of 1 ms and nothing. | The same for the 16 nonces of 82e9f125, and stricter for later ones. **A reconnection is now cheaper**, as [measured](connection-cost.md). Each scenario passed on its seed before and after. |
 | f7ad3c91, 2187c8a4, 09c810df | The tests of `lanes`, `curve`, `blocks` and `modq` follow the new signatures, and run with each instruction set. | Stricter, with the same seeds and counts. A second model checked it. |
+| ec11d10e | `TestOtherTasksOvertakeBackgroundTasksForALimitedTime` is deleted with the rule that it tested. | `TestTaskOvertakesQueuedBackgroundTask` has the order, and `TestBackgroundWorkRunsForHalfOfTheTimeAfterItsDebt` the bound on starvation. Not yet checked by a second model. |

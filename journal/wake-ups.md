@@ -95,4 +95,4 @@ a second constant-time doubling, addition and table lookup, for AVX-512 only.
 ## OT steps on one processor
 
 With 4 members at 150 ECDSA signatures/s, signing rounds waited behind OT steps. Those now call `PrepareLongTask`. On a machine of 8 cores with AVX-512, in 3 alternate runs,
-p99 was 5.1, 4.7 and 5.1 ms at 5de5922, 8.0, 6.8 and 7.9 ms without the call, and 6.0, 5.9 and 7.4 ms with it. It costs about 3% of the CPU time.
+p99 was 5.1, 4.7 and 5.1 ms at 5de5922, 8.0, 6.8 and 7.9 ms without the call, and 6.0, 5.9 and 7.4 ms with it. It costs about 3% of the CPU time. [Yields](background-work.md) later replaced that call.

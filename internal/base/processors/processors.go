@@ -3,7 +3,8 @@
 // While a processor is idle, the Go runtime wakes a second thread for every goroutine that becomes
 // runnable, which then spins and sleeps again. With one processor, a hand-off costs no system call.
 // The package has no timer, which would be one more wake-up: those who take on work call ObserveLoad.
-// journal/wake-ups.md has the measurements.
+// Background work shares the processors with requests through YieldToForeground.
+// journal/wake-ups.md and journal/background-work.md have the measurements.
 package processors
 
 import (
