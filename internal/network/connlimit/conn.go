@@ -115,7 +115,6 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	}
 	if !c.isAnswered.Load() {
 		if c.hasWaitedTooLong() {
-			c.listener.dropTime.Store(new(time.Now()))
 			if IsHandshakeRecord(buffer) {
 				_, _ = c.socket.Write([]byte(BusyAlert)) // The first write cannot block, and the connection is closed in any case.
 			}
@@ -174,10 +173,7 @@ func (c *Conn) finishDecoding() {
 func (c *Conn) Write(data []byte) (int, error) {
 	if !c.isAnswered.Swap(true) && c.IsLimited() {
 		l := c.listener
-		// The charges for the accept and the reads still bound the rate of handshakes.
-		if !l.hasIdleCPU() {
-			l.chargeTime(handshakeTime)
-		}
+		l.chargeTime(handshakeTime)
 		l.limiter.mutex.Lock()
 		if c.queue != nil {
 			c.joinQueue(&l.answered)

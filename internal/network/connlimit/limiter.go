@@ -13,7 +13,6 @@ import (
 	"math"
 	"net"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -65,8 +64,6 @@ type listener struct {
 	// one order, so connections arrive no faster than their handshakes finish.
 	cpuBudget *rate.Limiter
 	decoding  *semaphore.Weighted
-	// dropTime is nil, or when a connection last exceeded maxWaitTime.
-	dropTime atomic.Pointer[time.Time]
 	// The Limiter's mutex guards the fields below. A connection moves from accepted to
 	// answered at the first write, so silent connections do not displace handshakes.
 	accepted, answered queue
@@ -166,13 +163,6 @@ func (l *listener) Accept() (net.Conn, error) {
 	l.limiter.mutex.Unlock()
 	l.limiter.evictConnections(l, l.limiter.getDescriptorLimit()/4)
 	return c, nil
-}
-
-// hasIdleCPU reports whether no goroutine waits for a processor. That also happens while other
-// processes take the CPUs, so it does not count for a second after a connection has waited too long.
-func (l *listener) hasIdleCPU() bool {
-	dropTime := l.dropTime.Load()
-	return (dropTime == nil || time.Since(*dropTime) > time.Second) && processors.CountRunnable() == 0
 }
 
 // chargeTime returns the delay after which the listener's share of the CPUs covers cpuTime.
