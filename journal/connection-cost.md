@@ -5,7 +5,8 @@ The aim was half of 82e9f125's CPU time per direct connection. **It is missed:**
 ## Measurements
 
 `scripts/benchmark/connections.sh`: 1,000 clients and members of 2 cores, on a shared Zen 5 without AVX-512. Each release has its own SDK. A figure is the members' whole CPU time in ms
-per connection, from the first dial until they are idle again, with one second of pings and the close. Three runs alternated.
+per connection, from the first dial until they are idle again, with one second of pings and the close. Three runs alternated. The new build had the reverted use of idle CPUs;
+an earlier one without it gave 1.01, 1.04, 1.08 and 1.62 in the first three phases. The phase `distant`, with ECDSA tickets, ran only on 82e9f125: 2.53.
 
 | phase | 82e9f125 | now | ratio of the medians |
 | --- | --- | --- | --- |
@@ -13,7 +14,6 @@ per connection, from the first dial until they are idle again, with one second o
 | all at once | 1.69, 1.44, 1.94 | 0.93, 1.02, 1.08 | 0.61 |
 | 250 per second | 2.30, 2.27, 2.59 | 1.63, 1.67, 1.69 | 0.73 |
 | the same, with one signature of each Schnorr scheme | 2.73, 2.70, 2.74 | 1.59, 1.92, 1.92 | 0.70 |
-| seconds until all 1,000 are connected | 0.95, 1.04, 1.26 | 0.78, 0.74, 0.90 | 0.75 |
 
 **What stands in the way.** Of the 0.95 ms in a profile with 64 at once, `crypto/tls` takes 0.44, with P-256 0.07, ML-KEM 0.10 and the certificate's signature 0.05. System calls take 0.2, partly within that,
 the credential's signature 0.07, the collector 0.05 and the 2 nonces 0.04. The floor of 0.35 ms assumes warm caches and counts neither the close nor a wake-up. A lone handshake runs with cold caches, and costs 0.6 ms more.
@@ -32,9 +32,13 @@ Single runs at 250 per second on 7 members, in this order, unless the row says o
 | The credential's signature by the tables of `edverify` | 80 µs instead of 57, in the profile | Failed: the tables are not in the cache. |
 | The hello leaves with the client's last TLS message | not measured alone | Kept: one wake-up fewer. |
 | `TCP_DEFER_ACCEPT` | 1.74 against 1.62, on one member | Failed. |
-| A handshake for which no goroutine waited is not charged | the same; 1,000 connect in 0.7 s instead of 0.9 | Kept. The gain is small, since 2 cores are then nearly saturated. |
+| A handshake for which no goroutine waited is not charged | the same; 1,000 connect in 0.7 s instead of 0.9 | Built and reverted; see below. |
 | No nonce at all | at most 0.04 less | Not built: every first request would take a second round trip. |
 | 1 spare ECDSA ticket instead of 3, until the first ECDSA request | not measured | Reverted: a distant client's first two requests may overlap, and the second took 30 ms instead of 16. Tickets belong to a client and not to a connection, so a renewal needs none. |
+
+**Idle CPUs.** 1,000 clients at once connected in 0.78, 0.74 and 0.90 s, against 0.95, 1.04 and 1.26 in 82e9f125, and 0.98 with only the other changes. The gain is small, since 2 cores are then nearly saturated.
+`TestNodeSignsAgainAfterAPauseUnderHTTP1Load` signed all 2,400 requests on its 5 cores, in 3 runs with the change and 3 without. With the cluster and the clients on 2 cores it signed 342, 522 and 475 with it, and 1,058, 817, 466 and 512 without.
+A process that others starve can have no waiting goroutine. Charging again for a second after a dropped connection gave 780, 131 and 39. That is noisy, but the limit exists for this case, so it stays.
 
 ## What a request costs now
 
