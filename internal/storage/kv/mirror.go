@@ -311,7 +311,12 @@ func (m *Mirror) Commit(writes []Write) error {
 	if m.commitError != nil {
 		return fmt.Errorf("%w: %w", ErrCommitFailed, m.commitError)
 	} else if len(writes) == 0 {
-		return errors.Join(first.checkVersion(m.version), second.checkVersion(m.version), m.scrub.getError())
+		err := errors.Join(first.checkVersion(m.version), second.checkVersion(m.version), m.scrub.getError())
+		// After an error, the shadow may be the only intact file.
+		if err == nil {
+			m.shadow.closeIfSpaceIsLow()
+		}
+		return err
 	}
 	m.commitCount++
 	version := make([]byte, versionSize)

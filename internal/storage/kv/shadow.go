@@ -90,16 +90,19 @@ func (s *Shadow) closeAfterError(err error) {
 	}
 }
 
+// closeIfSpaceIsLow also runs while the Mirror is idle, so that the shadow keeps no member within its disk reserve.
+func (s *Shadow) closeIfSpaceIsLow() {
+	if s.HasFile() {
+		s.closeAfterError(checkShadowSpace(s.store.path, 0))
+	}
+}
+
 // commitWrites follows a commit that both files of the Mirror have.
 func (s *Shadow) commitWrites(writes []Write) {
-	if !s.HasFile() {
-		return
+	if s.closeIfSpaceIsLow(); s.HasFile() {
+		s.version = s.startedVersion
+		s.closeAfterError(s.store.Commit(writes))
 	}
-	err := checkShadowSpace(s.store.path, 0)
-	if s.version = s.startedVersion; err == nil {
-		err = s.store.Commit(writes)
-	}
-	s.closeAfterError(err)
 }
 
 func (s *Shadow) isLastVersion(version []byte) bool {
