@@ -177,6 +177,9 @@ func (m *storedMember) Shutdown(cause error) {
 	}
 	if isMissing {
 		_ = n.holdMissingFiles(n.files.RepairFiles()) // The next attempt to reopen the stores repeats it, and reports an error.
+	} else if cause != nil {
+		// The idle time starts now, so the next attempt opens a log that was only damaged.
+		_ = n.files.IsLogBeingOverwritten(systemClock{}.GetUptime())
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
 )
 
@@ -39,6 +40,9 @@ func (n *node) resolveMissingFiles() error {
 	n.driver.rescueError = nil
 	loss := n.files.RepairFiles()
 	switch cause := n.files.CheckPaths(); {
+	// A repair that fails changes the files at each attempt, which must not count as a copy.
+	case cause == nil && loss.GetError() == nil && n.files.IsLogBeingOverwritten(systemClock{}.GetUptime()):
+		return fmt.Errorf("%w: %w", kv.ErrOverwritten, errUnfinishedCopy)
 	case cause == nil:
 		if err := n.files.EraseRedundantCopy(loss); err != nil {
 			return err

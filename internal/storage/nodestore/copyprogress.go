@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
@@ -31,6 +32,12 @@ func (f *Files) IsCopyFinished(now time.Duration) bool {
 		f.pathVersions, f.pathsChangedAt = versions, now
 	}
 	return now-f.pathsChangedAt >= copyIdleTime
+}
+
+// IsLogBeingOverwritten reports whether VerifyLogs has found an overwritten log, and the copy is not finished. That copy may
+// reach the other log next, and bbolt ends the process if a file changes while it opens it. The shadow would end with it.
+func (f *Files) IsLogBeingOverwritten(now time.Duration) bool {
+	return slices.Contains(f.isOverwritten[:], true) && !f.IsCopyFinished(now)
 }
 
 // listPathVersions omits the rest of the data directory, in which the node keeps writing its audit log.
