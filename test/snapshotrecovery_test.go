@@ -77,16 +77,36 @@ func TestGroupSignsAfterTheRemovalOfBothLogsOnEveryMember(t *testing.T) {
 	c.requireCommand(nil, "node", "restore-keys", "0", filepath.Join(c.GetDataDirectory(0), "shards", "chunks", snapshot.PointerName))
 }
 
-// Afterwards the key records are only in the memory of the running nodes.
+// shredDataAndStopNodes leaves only what the running nodes write to their rescue copies.
+func (c *cluster) shredDataAndStopNodes() {
+	c.changeFiles(allNodes, func(node int) {
+		require.NoError(c.t, filepath.WalkDir(c.GetDataDirectory(node), overwriteFile))
+		require.NoError(c.t, loadgen.ClearDirectory(c.GetDataDirectory(node)))
+	})
+	require.NoError(c.t, c.StopNodes(c.ctx))
+}
+
+// The rescued logs are overwritten too, as they are on a volume without space for a third log. The key records then come from the nodes' memory.
 func TestGroupSignsAfterTheShreddingOfEveryDataDirectory(t *testing.T) {
 	c, keys := startClusterWithSignedKeys(t)
-	c.changeFiles(allNodes, func(node int) {
-		require.NoError(t, filepath.WalkDir(c.GetDataDirectory(node), overwriteFile))
-		require.NoError(t, loadgen.ClearDirectory(c.GetDataDirectory(node)))
-	})
-	require.NoError(t, c.StopNodes(c.ctx))
+	c.shredDataAndStopNodes()
+	for _, node := range allNodes {
+		for _, name := range []string{nodestore.LogName, nodestore.LogCopyName} {
+			paths := c.listRescuedFiles(node, "data/"+name)
+			require.Len(t, paths, 1)
+			require.NoError(t, filepath.WalkDir(paths[0], overwriteFile))
+		}
+	}
 	c.applyFault(history.ActionStart, allNodes...)
 	c.recoverFromSnapshots(keys)
+}
+
+func TestShreddingOfEveryDataDirectoryNeedsNoOrder(t *testing.T) {
+	c, keys := startClusterWithKeys(t)
+	c.shredDataAndStopNodes()
+	c.applyFault(history.ActionStart, allNodes...)
+	c.waitForRecovery()
+	c.requireSignatures(keys)
 }
 
 // overwriteFile is an fs.WalkDirFunc that writes zeros over each file, in place.
