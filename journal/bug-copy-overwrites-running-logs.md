@@ -26,7 +26,22 @@ Only the shadow was built.
 A start copies and verifies the log, in 0.21 to 0.23 s per 256 MiB, and a stop reads both files. The shadow takes the space of a third log, and up to 32 MiB of mapped pages.
 The node deletes it once less than 512 MiB are free, so it never causes the disk reserve.
 
+A model tester then compared builds with and without the shadow on real processes, alternately, beside other load:
+
+| | without | with |
+| --- | --- | --- |
+| 40,000 sign-ups on 10 cores: ms of CPU time each | 5.61, 5.70, 5.41 | 5.88, 5.94, 5.49 |
+| their rate per second | 1,294, 1,272, 1,363 | 1,227, 1,196, 1,336 |
+| their p99 in ms | 311, 332, 295 | 332, 340, 313 |
+| their highest resident size in MB | 168, 165, 170 | 181, 187, 201 |
+| a log of 1,059 MiB, padded with unused rows, on 2 cores: s until ready | 4.66 (the first start), 0.98, 1.03 | 1.54, 1.80, 1.75 |
+| s to stop | 0.02 | 0.34 to 0.38 |
+| highest resident size in MB | 1,128 to 1,131 | 1,129 to 1,133 |
+
+That machine had a fast disk, and memory for all three files. With less, a start may wait while the device writes the shadow.
+
 **What remains.** Without that space there is no protection. A kill in the 3 s before the rescue copy has the effect of a copy over a stopped node.
+The tester found three gaps, now fixed: [a copy during the reopening](bug-copy-reaches-a-log-as-it-reopens.md), [shredded logs](bug-shredded-logs-are-rescued-as-they-are.md) and [an idle node's space](bug-idle-third-log-keeps-its-space.md).
 So does a new copy in the moment between the restoration and the next shadow, which lasts as long as opening the log. No test has hit that.
 
 **Under load.** A script ran `cp -a` of an earlier data directory 4 times over each of 4 live members, across a refresh, while a client created keys. In 2 runs all 22 keys signed after a restart.

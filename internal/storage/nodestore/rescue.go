@@ -72,14 +72,21 @@ func (f *Files) WriteRescueCopy(loss Loss) error {
 		errs = append(errs, f.writeKeystore(keystorePartName))
 	}
 	for i, file := range f.logs {
-		if f.isOverwritten[i] && f.shadow.HasFile() {
-			file = f.shadow.GetFile()
-		}
 		if file != nil {
-			errs = append(errs, f.writePart(logNames[i], func() error { return copyLog(filepath.Join(f.copyDirectory, dataPartName, logNames[i]), file) }))
+			errs = append(errs, f.writePart(logNames[i], func() error {
+				return copyLog(filepath.Join(f.copyDirectory, dataPartName, logNames[i]), f.selectLogSource(i))
+			}))
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// selectLogSource returns the held log, or the shadow if that log lacks the last commit. VerifyLogs omits a log that has left its path.
+func (f *Files) selectLogSource(index int) *os.File {
+	if f.shadow.HasFile() && (f.isOverwritten[index] || f.shadow.IsMissingFrom(f.logs[index])) {
+		return f.shadow.GetFile()
+	}
+	return f.logs[index]
 }
 
 // fileVersions holds the size and the modification time by path.
