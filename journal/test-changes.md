@@ -952,8 +952,9 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | f27a6aa1 | The procedure `backup` gives 4 to 6 orders instead of 2 to 4. | Stricter: with fewer, their version alone could refuse them. A second model checked it. |
 | c8467ddd | The new `TestRandomProceduresLoseNoKey` runs 2 procedures by default instead of 3. | **Weaker**: CI no longer runs `backup`, [to save time](random-orders.md#rare-procedures). `-procedure-count 3` does. A second model checked it. |
 | 74479ff7 | The setup of the unreadable shard's test moved into a helper. | No step or assertion changed. A second model checked it. |
-| 4cc09fcf | Two expected failures became plain tests. `TestCopyOverTheLogsOfARunningNodeLosesNoCommit` lets the node notice the copy before the kill, in 8 variants. `TestNodesSignAfterTheirLogsAreRemovedInSequence` waits for the recovery of all members before it signs. | A kill before any step equals a copy over a stopped node, which must take effect. The second test asserts more, but allows a pause of the signing. Not yet checked by a second model. |
-| 6525b532 | A profile with only seeds gets its credential's only namespace instead of a refusal. After an abandonment, `node install` leaves a keystore without sealing keys. | Both asserted the former behaviour. The second now also requires that the successor erases that keystore. Not yet checked by a second model. |
+| 4cc09fcf | Two expected failures became plain tests. `TestCopyOverTheLogsOfARunningNodeLosesNoCommit` lets the node notice the copy before the kill, in 8 variants. `TestNodesSignAfterTheirLogsAreRemovedInSequence` waits for the recovery of all members before it signs. | A kill before any step equals a copy over a stopped node, which must take effect. The second test asserts more, but allows a pause of the signing. A second model checked it, and brought the original steps back as the expected failure `TestKillAfterACopyOverTheLogsLosesNoCommit`. |
+| 6525b532 | A profile with only seeds gets its credential's only namespace instead of a refusal. After an abandonment, `node install` leaves a keystore without sealing keys. | Both asserted the former behaviour. The second now also requires that the successor erases that keystore. A second model checked it. The refusal also protected such a profile from an order of 82e9f125, which is now an expected failure. |
+| b92e7b71 | `TestGroupSignsAfterTheShreddingOfEveryDataDirectory` also overwrites the rescued logs. | It required a recovery order, which [is no longer needed](bug-shredded-logs-are-rescued-as-they-are.md). Every assertion stays, and a new test requires that the group continues otherwise. Not yet checked by a second model. |
 | 3be92c39 | The KMS tests' ARNs have the account `000000000000`. | They required that another account's ARN resolves, which was [a bug](bug-unchecked-flags-and-account.md). A new test requires its refusal. |
 | 892c33a8 | The audit model's topology has this release's schema version. | No assertion changed. A new test covers the earlier schema. |
 | bd024709 | The pinned passkey verdicts are checked with `IgnoresBackupFlags`, as log formats up to 5 are. | Every verdict stays. A new test covers format 6. |
