@@ -52,11 +52,17 @@ func (n *node) resolveMissingFiles() error {
 			return fmt.Errorf("%w: %w", errMissingFiles, errors.Join(errUnfinishedCopy, cause, n.holdMissingFiles(loss)))
 		}
 		// The operator has put other files there, so the node continues as at a start.
-		if n.driver.rescueError = n.files.WriteRescueCopy(loss); n.driver.rescueError != nil {
-			return fmt.Errorf("%w: %w", errMissingFiles, errors.Join(cause, n.driver.rescueError))
+		err := n.files.WriteRescueCopy(loss)
+		if err == nil {
+			n.closeFiles()
+			break
+		} else if !n.canDiscardFiles(loss) {
+			n.queryHolders()
+			n.driver.rescueError = err
+			return fmt.Errorf("%w: %w", errMissingFiles, errors.Join(cause, err))
 		}
-		n.closeFiles()
-	case loss.Keystore == nil && n.hasRecentProof():
+		fallthrough
+	case n.canDiscardFiles(loss):
 		if err := n.files.EraseRescueCopy(); err != nil {
 			return err
 		}
@@ -73,6 +79,11 @@ func (n *node) resolveMissingFiles() error {
 	n.closeSuspendedMember()
 	n.suspension = nil
 	return nil
+}
+
+// canDiscardFiles holds if the peers can replace all that is missing, whatever the data directory has now.
+func (n *node) canDiscardFiles(loss nodestore.Loss) bool {
+	return loss.Keystore == nil && n.hasRecentProof()
 }
 
 // mustAwaitLog is false for a node that has no member to sign with during the wait, if a late copy over its logs would lose nothing.
