@@ -32,9 +32,15 @@ func (f *fixture) getSessionGeneration() []byte { return f.getReplyKey().GetSess
 
 // delegateSession has "phone" sign a certificate, and returns the function that verifies a request with it at the group's time.
 func (f *fixture) delegateSession(generation []byte, lifetime time.Duration) (verifyRequest func() error) {
+	return f.delegateSessionAs(generation, generation, lifetime)
+}
+
+// delegateSessionAs is delegateSession for a certificate that has namedGeneration in place of the signed generation.
+func (f *fixture) delegateSessionAs(generation, namedGeneration []byte, lifetime time.Duration) (verifyRequest func() error) {
 	sessionKey := exchangetest.DeriveKey("session")
 	certificate := auth.SessionCertificate{ExpiresAtMS: f.State.TimeMS + lifetime.Milliseconds(), Generation: generation, PublicKey: auth.Owner(sessionKey[ed25519.SeedSize:])}
 	require.NoError(f.t, certificate.SignAsOwner(testScope.ClusterID, f.keyID, exchangetest.DeriveKey("phone")))
+	certificate.Generation = namedGeneration
 	request := &auth.Request{Operation: auth.Sign, KeyID: f.keyID, Message: []byte("transfer")}
 	request.OwnerSignature = append(certificate.Encode(), ed25519.Sign(sessionKey, request.BuildStatement(testScope.ClusterID))...)
 	return func() error {

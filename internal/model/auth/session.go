@@ -103,4 +103,8 @@ type SessionLimits struct {
 	LastExpiryMS int64
 	// EndMS is MaxSessionLifetime after the earliest time at which the owner can have signed.
 	EndMS int64
+	// PreviousGeneration holds, in PreviousSize bytes, the generation that the key had one beacon earlier. It is set only with HasPrevious.
+	PreviousGeneration [SessionGenerationSize]byte
+	PreviousSize       int
+	HasPrevious        bool
 }

@@ -77,14 +77,18 @@ func (k *Key) FindSessionLimits(generation []byte) (limits auth.SessionLimits, i
 		limits.LastExpiryMS = b.FirstStartMS + lifetimeMS
 		return limits, true
 	}
-	subtle.XORBytes(plain[:], plain[:], generation)
+	var value SessionAnchor
+	subtle.XORBytes(value[:], plain[:], generation)
 	for i := len(b.Recent) - 1; i >= 0; i-- {
-		if beacon := &b.Recent[i]; beacon.Value == plain {
+		if beacon := &b.Recent[i]; beacon.Value == value {
 			if i+1 < len(b.Recent) {
 				// The owner may have signed a while after the record was read.
 				limits.LastExpiryMS = max(beacon.StartMS, b.Recent[i+1].StartMS) + auth.SessionBeaconPeriod.Milliseconds() + lifetimeMS
 			}
 			limits.EndMS = beacon.StartMS + lifetimeMS
+			if limits.PreviousGeneration, limits.PreviousSize, limits.HasPrevious = plain, size, true; i > 0 {
+				limits.PreviousSize = subtle.XORBytes(limits.PreviousGeneration[:], plain[:], b.Recent[i-1].Value[:])
+			}
 			return limits, true
 		}
 	}

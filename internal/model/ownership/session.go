@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
 // cacheGenerationSize bounds each of a SessionVerifier's two sets, which together take about 3 MiB.
@@ -29,18 +30,21 @@ func (v *SessionVerifier) VerifySigner(r *auth.Request, clusterID string, owner 
 	if !isSession || len(owner) == 0 || r.Operation != auth.Sign {
 		return Rules{}.findOwner(r, clusterID, owner)
 	}
-	limits, isCurrent := findLimits(certificate.Generation)
-	switch nowMS := now.UnixMilli(); {
-	case certificate.ExpiresAtMS <= nowMS:
-		return nil, newDenial("the session certificate expired at %d ms, and the node's clock is %d ms; an owner must delegate again", certificate.ExpiresAtMS, nowMS)
-	case certificate.ExpiresAtMS > nowMS+auth.MaxSessionLifetime.Milliseconds():
-		return nil, newDenial("the session certificate expires at %d ms, more than 30 days after the node's clock %d ms", certificate.ExpiresAtMS, nowMS)
-	case !isCurrent:
-		return nil, newDenial("the sessions of key %v have ended since the certificate was made, or it is for another key; an owner must delegate again", r.KeyID)
-	case certificate.ExpiresAtMS > limits.LastExpiryMS || nowMS >= limits.EndMS:
-		return nil, newDenial("the session certificate expires at %d ms, more than 30 days after key %v had its session_generation; an owner must delegate again, with the key's present record", certificate.ExpiresAtMS, r.KeyID)
+	limits, err := checkSessionLimits(&certificate, r.KeyID, findLimits, now)
+	if err != nil {
+		return nil, err
 	}
 	signer, err := v.verifyCertificate(&certificate, certificate.BuildStatement(clusterID, r.KeyID), owner)
+	if err != nil && limits.HasPrevious {
+		// A beacon can fall between the two calls of an agent's Delegate. The signed generation then passes all checks in place of the named one.
+		certificate.Generation = append([]byte(nil), limits.PreviousGeneration[:limits.PreviousSize]...)
+		if previousSigner, previousErr := v.verifyCertificate(&certificate, certificate.BuildStatement(clusterID, r.KeyID), owner); previousErr == nil {
+			if _, err := checkSessionLimits(&certificate, r.KeyID, findLimits, now); err != nil {
+				return nil, err
+			}
+			signer, err = previousSigner, nil
+		}
+	}
 	if err != nil {
 		return nil, newDenial("the session certificate is not one for key %v by a current owner: %v", r.KeyID, err)
 	}
@@ -48,6 +52,22 @@ func (v *SessionVerifier) VerifySigner(r *auth.Request, clusterID string, owner 
 		return nil, newDenial("owner_signature does not end with a signature of this request by the certificate's session key")
 	}
 	return signer, nil
+}
+
+// checkSessionLimits checks the expiry and the generation of a certificate.
+func checkSessionLimits(certificate *auth.SessionCertificate, id keyid.ID, findLimits func([]byte) (auth.SessionLimits, bool), now time.Time) (auth.SessionLimits, error) {
+	limits, isCurrent := findLimits(certificate.Generation)
+	switch nowMS := now.UnixMilli(); {
+	case certificate.ExpiresAtMS <= nowMS:
+		return limits, newDenial("the session certificate expired at %d ms, and the node's clock is %d ms; an owner must delegate again", certificate.ExpiresAtMS, nowMS)
+	case certificate.ExpiresAtMS > nowMS+auth.MaxSessionLifetime.Milliseconds():
+		return limits, newDenial("the session certificate expires at %d ms, more than 30 days after the node's clock %d ms", certificate.ExpiresAtMS, nowMS)
+	case !isCurrent:
+		return limits, newDenial("the sessions of key %v have ended since the certificate was made, or it is for another key; an owner must delegate again", id)
+	case certificate.ExpiresAtMS > limits.LastExpiryMS || nowMS >= limits.EndMS:
+		return limits, newDenial("the session certificate expires at %d ms, more than 30 days after key %v had its session_generation; an owner must delegate again, with the key's present record", certificate.ExpiresAtMS, id)
+	}
+	return limits, nil
 }
 
 func (v *SessionVerifier) verifyCertificate(certificate *auth.SessionCertificate, statement []byte, owner auth.Owner) (auth.Owner, error) {
