@@ -194,9 +194,14 @@ func (s *operatorSession) applyRootFlag(flags rootFlag) error {
 		}
 		moved := s.PreviewMove()
 		for _, credential := range conflicting.Credentials {
-			if s.Topology.FindCredential(credential.ID) == nil && moved.FindCredential(credential.ID) == nil {
-				fmt.Fprintf(os.Stderr, "dilmun: warning: the move discards credential %q, which only a conflicting topology has\n", credential.ID)
+			if s.Topology.FindCredential(credential.ID) != nil {
+				continue
 			}
+			verb := "discards"
+			if kept := moved.FindCredential(credential.ID); kept != nil && kept.PublicKey == credential.PublicKey {
+				verb = "keeps"
+			}
+			fmt.Fprintf(os.Stderr, "dilmun: warning: the move %s credential %q, which only a conflicting topology has\n", verb, credential.ID)
 		}
 		for _, difference := range s.ListDiscardedValues(conflicting) {
 			fmt.Fprintf(os.Stderr, "dilmun: warning: the move discards %s = %.64q of a conflicting topology\n", difference.Field, fmt.Sprint(difference.Old))

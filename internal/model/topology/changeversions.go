@@ -13,7 +13,7 @@ import (
 const (
 	// unrecordedKey has the last version whose changes are unknown.
 	unrecordedKey = "*"
-	// removalKey has the last version that removed a credential, or covered a revocation.
+	// removalKey has the last version that removed a credential, covered a revocation, or superseded a conflicting body.
 	removalKey = "credential_removal"
 )
 
@@ -72,7 +72,7 @@ func (t *Topology) MergeBodies(base *Signed, conflictingBodies []*Signed) {
 			}
 		})
 		// Other operators may hold stolen keys.
-		if conflicting.Authority.ChainDigest != base.Authority.ChainDigest {
+		if conflicting.Authority.ChainDigest != base.Authority.ChainDigest || base.mayOverstateSharedVersion(conflicting) {
 			continue
 		}
 		t.visitValues(conflicting.Topology, func(key string, _ bool, takeOther func()) {
@@ -85,6 +85,16 @@ func (t *Topology) MergeBodies(base *Signed, conflictingBodies []*Signed) {
 		}
 	}
 	t.RecordChanges(base)
+	// A third side may lack the removals of any of these bodies, and the version that it shares with one of them may be above those.
+	if len(conflictingBodies) > 0 {
+		t.ChangeVersions[removalKey] = t.Version
+	}
+}
+
+// mayOverstateSharedVersion reports whether other may lack a change of s up to findSharedVersion: a forked
+// root gives both one term, and a term of release 82e9f125 seems to cover every lower version.
+func (s *Signed) mayOverstateSharedVersion(other *Signed) bool {
+	return s.Root.Term == other.Root.Term || other.getHistory()[anyTerm] > s.getHistory()[anyTerm]
 }
 
 // addNewCredentials adds each credential of source that none of bodies can have revoked, under any ID.
