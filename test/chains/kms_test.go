@@ -88,7 +88,7 @@ func TestUnmodifiedAWSClientsSignThroughTheAgent(t *testing.T) {
 	t.Run("Ed25519", func(t *testing.T) {
 		key, err := c.vault.CreateKey(ctx, client.Ed25519, client.CreateOptions{Label: "fee-payer"})
 		require.NoError(t, err)
-		name := aws.String("arn:aws:kms:eu-west-1:000000000000:alias/fee-payer")
+		name := aws.String("arn:aws:kms:eu-west-1:111122223333:alias/fee-payer")
 		described, err := service.GetPublicKey(ctx, &kms.GetPublicKeyInput{KeyId: name})
 		require.NoError(t, err)
 		publicKey, err := x509.ParsePKIXPublicKey(described.PublicKey)

@@ -48,7 +48,7 @@ func (v *recordingVault) Sign(_ context.Context, keyID string, message []byte, _
 
 func FuzzSignRequest(f *testing.F) {
 	id := keyid.ID{Scheme: keyid.Ed25519}
-	for _, name := range []string{id.String(), "alias/wallet", "arn:aws:kms:r:000000000000:alias/ed25519/wallet"} {
+	for _, name := range []string{id.String(), "alias/wallet", "arn:aws:kms:r:0:alias/ed25519/wallet"} {
 		f.Add([]byte(`{"KeyId": "` + name + `", "Message": "AQID", "MessageType": "RAW", "SigningAlgorithm": "ED25519_SHA_512", "DryRun": false}`))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

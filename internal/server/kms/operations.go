@@ -48,9 +48,9 @@ func (r *request) formatARN(keyID string) string {
 func (h *handler) resolveKey(ctx context.Context, r *request, candidates []client.Scheme) (id keyid.ID, err error) {
 	name := r.KeyID
 	if parts := strings.SplitN(name, ":", 6); parts[0] == "arn" && len(parts) == 6 {
-		if parts[2] != "kms" || parts[3] != r.region || parts[4] != accountID {
-			return id, apierror.New(apierror.KeyNotFound, "the ARN has the service %.64q, the region %.64q and the account %.64q, expected kms, the request's region %s and the account %s",
-				parts[2], parts[3], parts[4], r.region, accountID)
+		// The agent has no account, so it takes any.
+		if parts[2] != "kms" || parts[3] != r.region {
+			return id, apierror.New(apierror.KeyNotFound, "the ARN has the service %.64q and the region %.64q, expected kms and the request's region %s", parts[2], parts[3], r.region)
 		}
 		name = strings.TrimPrefix(parts[5], "key/")
 	}

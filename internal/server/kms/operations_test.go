@@ -91,8 +91,8 @@ func TestCachedAliasIsRefusedWithItsNamespace(t *testing.T) {
 
 func TestARNMustBeOfKMSInTheRequestsRegion(t *testing.T) {
 	vault, signWithName := newSigner(t)
-	require.Equal(t, vault.addKey("alice"), signWithName("arn:aws:kms:eu-west-1:000000000000:alias/alice"))
-	for _, name := range []string{"arn:aws:s3:eu-west-1::alias/alice", "arn:aws:kms:us-east-1:000000000000:alias/alice"} {
+	require.Equal(t, vault.addKey("alice"), signWithName("arn:aws:kms:eu-west-1:111122223333:alias/alice"))
+	for _, name := range []string{"arn:aws:s3:eu-west-1::alias/alice", "arn:aws:kms:us-east-1:111122223333:alias/alice"} {
 		require.Equal(t, "NotFoundException", signWithName(name), name)
 	}
 }
