@@ -44,8 +44,9 @@ func (t *Topology) RecordChanges(base *Signed) {
 		}
 	})
 	kept := indexCredentials(t.Credentials)
-	if len(base.revoked) > 0 || slices.ContainsFunc(base.Credentials, func(c Credential) bool { return !kept[c.getIdentity()] }) {
+	if removed := slices.DeleteFunc(base.ListApprovedCredentials(), func(c Credential) bool { return kept[c.getIdentity()] }); len(removed) > 0 {
 		t.ChangeVersions[removalKey] = t.Version
+		t.recordRevokedKeys(removed)
 	}
 }
 
@@ -86,9 +87,15 @@ func (t *Topology) MergeBodies(base *Signed, conflictingBodies []*Signed) {
 	}
 	t.RecordChanges(base)
 	// A third side may lack the removals of any of these bodies, and the version that it shares with one of them may be above those.
-	if len(conflictingBodies) > 0 {
+	for _, conflicting := range conflictingBodies {
 		t.ChangeVersions[removalKey] = t.Version
+		for _, side := range []*Signed{base, conflicting} {
+			for name := range side.findRevokedKeys(0) {
+				t.ChangeVersions[name] = t.Version
+			}
+		}
 	}
+	t.recordRevokedKeys(nil)
 }
 
 // mayOverstateSharedVersion reports whether other may lack a change of s up to findSharedVersion: a forked

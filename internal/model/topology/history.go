@@ -126,11 +126,15 @@ func (s *Signed) findSharedVersion(other *Signed) (shared uint64) {
 	return shared
 }
 
-// ListRevokedBy returns the IDs of the credentials of s that conflicting lacks, and may have had.
+// ListRevokedBy returns the IDs of the credentials of s that conflicting lacks, and may have had, or whose keys it has revoked unknown to s.
 func (s *Signed) ListRevokedBy(conflicting *Signed) (ids []string) {
 	valid, sharedVersion := indexCredentials(conflicting.Credentials), s.findSharedVersion(conflicting)
+	revokedKeys := conflicting.findRevokedKeys(sharedVersion)
+	for _, credential := range conflicting.Credentials {
+		delete(revokedKeys, formatRevokedKey(credential.PublicKey))
+	}
 	for _, credential := range s.Credentials {
-		if !valid[credential.getIdentity()] && credential.AddedVersion <= sharedVersion {
+		if !valid[credential.getIdentity()] && (credential.AddedVersion <= sharedVersion || revokedKeys[formatRevokedKey(credential.PublicKey)]) {
 			ids = append(ids, credential.ID)
 		}
 	}

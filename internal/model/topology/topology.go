@@ -48,7 +48,7 @@ type Topology struct {
 	CoveredRevocations []string `json:"covered_revocations,omitempty"`
 	// ReplacedNodes has the nodes whose replace orders this version gives itself, because their group is lost. Only the audit log reads it. Clones share it.
 	ReplacedNodes []int `json:"replaced_nodes,omitempty"`
-	// ChangeVersions holds the last version that changed each setting and placement. Only MergeBodies reads it. It is nil up to release 82e9f125. Clones share it.
+	// ChangeVersions holds the last version that changed each setting and placement, and the last revoked keys. Only a move of the root reads it. It is nil up to release 82e9f125. Clones share it.
 	ChangeVersions map[string]uint64 `json:"change_versions,omitempty"`
 	// StatusKey is the operator directory's key. It may read the status as AdminCredentialID
 	// after that credential is revoked, because orders depend on the status.

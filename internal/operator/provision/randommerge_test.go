@@ -13,61 +13,69 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// modelBody is a topology with the numbers of the steps that have revoked a key in its history.
+// modelBody is a topology with the numbers of the steps in its history.
 type modelBody struct {
 	*topology.Signed
-	revocations map[int]roster.Key
+	steps map[string]bool
 }
 
-// Each step adds a version to a random earlier one. A move takes no credential whose key has a revocation that the credential's order has not seen.
+// Each step adds a version to a random earlier one. A credential's ID is the number of its step.
 func TestRandomMovesOfTheRootReviveNoRevokedKey(t *testing.T) {
 	operator, _ := createEnrolledCluster(t)
 	operatorKey, err := operator.loadSingleKey()
 	require.NoError(t, err)
 	takenCount := 0
-	for seed := range uint64(60) {
+	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		bodies, seenRevocations := []modelBody{{operator.Topology, map[int]roster.Key{}}}, map[string]map[int]roster.Key{}
-		for step := range 25 {
-			base := bodies[max(0, len(bodies)-1-random.IntN(6))]
-			next, revocations, key := base.DraftSuccessor(), maps.Clone(base.revocations), roster.Key{1, byte(random.IntN(2))}
+		bodies := []modelBody{{operator.Topology, map[string]bool{}}}
+		revocations, seenSteps := map[string]topology.Credential{}, map[string]map[string]bool{}
+		for stepIndex := range 25 {
+			base, step := bodies[max(0, len(bodies)-1-random.IntN(6))], fmt.Sprint(stepIndex)
+			next, steps, key := base.DraftSuccessor(), maps.Clone(base.steps), roster.Key{1, byte(random.IntN(2))}
+			steps[step], seenSteps[step] = true, map[string]bool{}
 			var others []*topology.Signed
+			// revokedKeys holds the keys that another side lacks after it has revoked a credential which base has never had.
+			revokedKeys := map[roster.Key]bool{}
 			if random.IntN(3) == 0 {
 				for range 1 + random.IntN(2) {
 					other := bodies[random.IntN(len(bodies))]
 					others = append(others, other.Signed)
-					maps.Copy(revocations, other.revocations)
+					maps.Copy(steps, other.steps)
+					for revocationStep, revoked := range revocations {
+						if other.steps[revocationStep] && !base.steps[revoked.ID] && findCredentialOfKey(other.Topology, revoked.PublicKey) < 0 {
+							revokedKeys[revoked.PublicKey] = true
+						}
+					}
 				}
-			} else if index := slices.IndexFunc(next.Credentials, func(c topology.Credential) bool { return c.PublicKey == key }); index >= 0 {
+			} else if index := findCredentialOfKey(next, key); index >= 0 {
+				revocations[step] = next.Credentials[index]
 				next.RemoveCredentials(next.Credentials[index].ID)
-				revocations[step] = key
 			} else {
-				next.Credentials = append(next.Credentials, topology.Credential{ID: fmt.Sprint(step), PublicKey: key, Roles: topology.AllRoles, AddedVersion: next.Version})
-				seenRevocations[fmt.Sprint(step)] = map[int]roster.Key{}
+				next.Credentials = append(next.Credentials, topology.Credential{ID: step, PublicKey: key, Roles: topology.AllRoles, AddedVersion: next.Version})
 			}
 			next.RecordChanges(base.Signed)
 			operator.supersedeBodies(base.Signed, next, 0, others)
 			for _, credential := range next.Credentials {
-				// A move keeps its own side's credentials, like a new order.
-				if seen := seenRevocations[credential.ID]; others == nil || base.FindCredential(credential.ID) != nil {
-					if seen != nil {
-						maps.Copy(seen, revocations)
+				location, seen := fmt.Sprintf("seed %d, step %s, credential %s", seed, step, credential.ID), seenSteps[credential.ID]
+				if others != nil && base.FindCredential(credential.ID) == nil {
+					takenCount++
+					for revocationStep, revoked := range revocations {
+						require.False(t, steps[revocationStep] && revoked.PublicKey == credential.PublicKey && !seen[revocationStep], location)
 					}
-					continue
-				}
-				takenCount++
-				for revocationStep, revokedKey := range revocations {
-					if revokedKey == credential.PublicKey {
-						require.Contains(t, seenRevocations[credential.ID], revocationStep, "seed %d, step %d, credential %s", seed, step, credential.ID)
-					}
+				} else if require.False(t, revokedKeys[credential.PublicKey], location); seen != nil {
+					maps.Copy(seen, steps)
 				}
 			}
 			signed, err := topology.Sign(next, operatorKey)
 			require.NoError(t, err)
-			bodies = append(bodies, modelBody{signed, revocations})
+			bodies = append(bodies, modelBody{signed, steps})
 		}
 	}
 	require.NotZero(t, takenCount)
+}
+
+func findCredentialOfKey(t *topology.Topology, key roster.Key) (index int) {
+	return slices.IndexFunc(t.Credentials, func(credential topology.Credential) bool { return credential.PublicKey == key })
 }
 
 // Both sides add one key under two IDs, and one revokes it. The other side seems to cover that revocation.
@@ -77,10 +85,7 @@ func TestMoveOfTheRootTakesNothingFromABodyWithAnInexactHistory(t *testing.T) {
 		"term of schema version 3": func(_, other *topology.Topology) { other.SupersededTerms, other.SchemaVersion = nil, 3 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			operator, conflicting := splitRoots(t, func(o *Operator) error {
-				require.NoError(t, appendCredential("own", 1)(o))
-				return o.RevokeCredential("own")
-			}, func(o *Operator) error {
+			operator, conflicting := splitRoots(t, appendAndRevokeCredential("own", 1), func(o *Operator) error {
 				require.NoError(t, setSpareShards(3)(o))
 				require.NoError(t, setSpareShards(4)(o))
 				return appendCredential("other", 1)(o)
