@@ -48,7 +48,7 @@ Storing the ancestor was rejected: no holder knows which version will become one
 
 **Cost.** About 25 bytes per changed setting or moved node. **Tests.** `TestSecondMoveOfTheRootKeepsTheChangesOfBothSides` failed before; `provision/merge_test.go` covers what must not be taken.
 
-The move still prints and discards a value that both sides have changed, a CA, a credential after a removal, and what a version of 82e9f125 has changed.
+The move still prints and discards a value that both sides have changed, a CA, a credential after a removal, and what a version of 82e9f125 has changed. This rule first [revived revoked keys](bug-root-move-revives-a-revoked-key.md).
 
 ## What stays open
 

@@ -35,7 +35,7 @@ A signer that lacks the newest beacon denies the request. That is harmless, beca
 
 - The SDKs' longest session is 55 minutes short of 30 days. A longer certificate ends up to 50 minutes early, or more if its record was read after a time without ticks.
 - A stored record serves only sessions that end within 30 days of its reading.
-- The agent remembers the generation between the two calls of `Delegate`. If an agent of 82e9f125 or another instance gets the second call after a new beacon, signers refuse the certificate.
+- The agent remembers the generation between the two calls of `Delegate`. With an agent of 82e9f125 or another instance, [at most one beacon](bug-delegate-across-a-beacon.md) may fall between them.
 - The core of a snapshot grows by up to 23 KB.
 
 **Tests.** `TestPostdatedCertificateNeverBecomesValid` failed before. `groupstate/sessionbeacon_test.go` also covers the upgrade and wrong clocks, and the files of that name in `scenario` and `client` cover restarts and the agent.

@@ -1,6 +1,6 @@
-# A passkey's backup flags and an ARN's account were unchecked
+# A passkey's backup flags were unchecked
 
-A model tester found the first by reading the WebAuthn library, and the second with boto3, at 82e9f125.
+A model tester found this by reading the WebAuthn library, and reported an ARN's account with boto3, at 82e9f125.
 
 ## The backup state without eligibility
 
@@ -11,12 +11,11 @@ Refusing it everywhere would lock a key that such an authenticator already owns.
 
 **Cost.** That owner signs nothing until it has transferred the key. **Tests.** Both in `groupstate/backupflags_test.go` failed without the check.
 
-## The account of an ARN
+## The account of an ARN is no bug
 
-**How it showed.** An alias ARN of any account resolved, so an application that was configured for another account signed with this cluster's key of the same label.
+An alias ARN of any account resolves. A first fix required `000000000000`, which the agent's own ARNs have. A second model tester reverted it, and a third model agreed:
 
-**Cause.** The agent has no account, and compared only the service and the region.
+- The manual of 82e9f125 allows any ARN that ends in a key's name, and promises that AWS tools need only another endpoint. Every ARN from AWS has another account, so each such program would have failed.
+- Users gained nothing. The agent has no account, so the upgrade step would have turned each ARN into the one that names the same key.
 
-**Fix.** The account must be `000000000000`, which the agent's own ARNs have.
-
-**Cost.** An application that kept its AWS account in an alias ARN must change it. **Test.** `TestARNOfAnotherAccountNamesNoKey` failed before.
+The partition is ignored for the same reason. The service and the region [are checked](bug-kms-formats.md), because the request names both, and AWS refuses a mismatch too.

@@ -955,13 +955,13 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 4cc09fcf | Two expected failures became plain tests. `TestCopyOverTheLogsOfARunningNodeLosesNoCommit` lets the node notice the copy before the kill, in 8 variants. `TestNodesSignAfterTheirLogsAreRemovedInSequence` waits for the recovery of all members before it signs. | A kill before any step equals a copy over a stopped node, which must take effect. The second test asserts more, but allows a pause of the signing. A second model checked it, and brought the original steps back as the expected failure `TestKillAfterACopyOverTheLogsLosesNoCommit`. |
 | 6525b532 | A profile with only seeds gets its credential's only namespace instead of a refusal. After an abandonment, `node install` leaves a keystore without sealing keys. | Both asserted the former behaviour. The second now also requires that the successor erases that keystore. A second model checked it. The refusal also protected such a profile from an order of 82e9f125, which is now an expected failure. |
 | b92e7b71 | `TestGroupSignsAfterTheShreddingOfEveryDataDirectory` also overwrites the rescued logs. | It required a recovery order, which [is no longer needed](bug-shredded-logs-are-rescued-as-they-are.md). Every assertion stays, and a new test requires that the group continues otherwise. Not yet checked by a second model. |
-| 3be92c39 | The KMS tests' ARNs have the account `000000000000`. | They required that another account's ARN resolves, which was [a bug](bug-unchecked-flags-and-account.md). A new test requires its refusal. |
-| 892c33a8 | The audit model's topology has this release's schema version. | No assertion changed. A new test covers the earlier schema. |
-| bd024709 | The pinned passkey verdicts are checked with `IgnoresBackupFlags`, as log formats up to 5 are. | Every verdict stays. A new test covers format 6. |
-| 0edcfba9, 4de3a5bb | Three tests required that a further report of a conflict suspends no later deletion. | That was [the bug](bug-second-fork-suspends-nothing.md). Each still requires that the deletion completes, now without that report or after its refutation. |
-| 8923bedb | A fixture's stored session generation must sign, instead of being equal to the record's. | The record's now changes with time. One of format 6 that is older than 29 days must be recognized. |
-| c8973291 | A move from a backup must keep the other side's setting in all 5 cases. | Two cases required its loss. |
-| a84686bb, 600e64ea, d4e76742 | Five expected failures became plain tests with new steps, because the fixes added a beacon and fields. | Each asserts the same outcome, and more. The test of the move no longer requires a list of discarded values, which a new one does. |
+| 3be92c39 | The KMS tests' ARNs had the account `000000000000`. | A second model reverted that, with [the rule](bug-unchecked-flags-and-account.md#the-account-of-an-arn-is-no-bug) and its new test. The tests are as before. |
+| 892c33a8 | The audit model's topology has this release's schema version. | No assertion changed. A new test covers the earlier schema. A second model checked it. |
+| bd024709 | The pinned passkey verdicts are checked with `IgnoresBackupFlags`, as log formats up to 5 are. | Every verdict stays. A new test covers format 6. A second model checked it. |
+| 0edcfba9, 4de3a5bb | Three tests required that a further report of a conflict suspends no later deletion. | That was [the bug](bug-second-fork-suspends-nothing.md). Each still requires that the deletion completes, now without that report or after its refutation. A second model checked it. |
+| 8923bedb | A fixture's stored session generation must sign, instead of being equal to the record's. | The record's now changes with time. One of format 6 that is older than 29 days must be recognized. A second model checked it. |
+| c8973291 | A move from a backup must keep the other side's setting in all 5 cases. | Two cases required its loss. A second model checked it. |
+| a84686bb, 600e64ea, d4e76742 | Five expected failures became plain tests with new steps, because the fixes added a beacon and fields. | Each asserts the same outcome, and more. The test of the move no longer requires a list of discarded values, which a new one does. A second model checked it. |
 | 468e1713 | `TestThreeCorruptECDSASignersCauseNoRefusalOfADistantClient` has 5 clients instead of 1. | With other random numbers, one client found the honest set at once, so the expected failure did not show. Each keeps the bound of 4 refusals. |
 | d4615595 | `TestBusyClientRarelyWaitsForNoncesAcrossRefreshes` allows 7 waits after the first 50 requests, instead of 24 in all. | As strict for refreshes, since the first 50 had 17. **Weaker for those 50**, which [now have 37](connection-cost.md#what-a-request-costs-now). |
 | 6c28f6e1 | Three tests of direct connections dial themselves, and call `OpenStream`. | No assertion changed. |
