@@ -1,6 +1,8 @@
 package vole
 
 import (
+	"math/bits"
+
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 )
@@ -23,7 +25,7 @@ type trees struct {
 	sequence         uint64
 	// firstIndex is 1 for the receiver, which need not hash the node that it lacks.
 	firstIndex int
-	_          [blocks.Alignment - 16]byte
+	_          [blocks.Alignment - 8 - bits.UintSize/8]byte
 }
 
 // setKey selects the hash of one VOLE. The salt keeps a corrupt receiver from choosing or predicting it.
