@@ -45,6 +45,7 @@ func EnableYielding() { isYieldEnabled.Store(true) }
 
 // YieldToForeground gives the caller's processor to all other goroutines that need one, including the readers of sockets
 // that have just become ready. Background work calls it about every 100 µs, and must hold no lock then.
+// It is safe inside erase.Call: the runtime erases the registers when it parks such a goroutine, and the old stack when it moves one.
 //
 // runtime.Gosched alone would not reach those readers: the runtime polls the network only when a processor has no runnable goroutine, or every 10 ms.
 func YieldToForeground() {

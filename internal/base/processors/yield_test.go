@@ -1,6 +1,8 @@
 package processors
 
 import (
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,4 +32,25 @@ func TestBackgroundWorkRunsForHalfOfTheTimeAfterItsDebt(t *testing.T) {
 	require.Equal(t, maxYieldDebt, measureRunTime(time.Hour), "after a pause of the process")
 	uptime += maxYieldDebt
 	require.Equal(t, yieldInterval, measureRunTime(stallTime), "after idle time")
+}
+
+func TestBusyForegroundSuspendsTheYields(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	EnableYielding()
+	defer isYieldEnabled.Store(false)
+	defer nextYieldUptime.Store(0)
+	var isStopped atomic.Bool
+	defer isStopped.Store(true)
+	go func() {
+		for !isStopped.Load() {
+		}
+	}()
+	deadline := time.Now().Add(time.Minute)
+	for time.Duration(nextYieldUptime.Load())-time.Since(startTime) <= maxStepTime {
+		require.True(t, time.Now().Before(deadline), "a goroutine that never blocks starves background work")
+		YieldToForeground()
+	}
+	dueUptime := nextYieldUptime.Add(int64(time.Hour))
+	YieldToForeground()
+	require.Equal(t, dueUptime, nextYieldUptime.Load(), "a suspended yield has run")
 }
