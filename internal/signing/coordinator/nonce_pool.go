@@ -45,6 +45,8 @@ type noncePool struct {
 	// preparedAt is the coordinator's own active generation when prepared arrived.
 	preparedAt uint64
 	waiters    []*attempt
+	// The first waiter's request covers coveredCount further ones. The others request their own, because a denial brings no commitment back.
+	coveredCount int
 }
 
 // takeOffer removes an offer from the pool or else queues the attempt, and
@@ -70,8 +72,10 @@ func (p *noncePool) takeOffer(a *attempt, switchGeneration uint64) (offer nonceO
 		// The first waiter's request also serves the next ones, because each message costs a busy signer a read.
 		switch p.waiters = append(p.waiters, a); {
 		case len(p.waiters) == 1:
-			requestCount = byte(max(p.spareCount, wire.SpareOfferCount) + 1)
-		case len(p.waiters) > p.spareCount:
+			requestCount, p.coveredCount = byte(max(p.spareCount, wire.SpareOfferCount)+1), p.spareCount-1
+		case p.coveredCount > 0:
+			p.coveredCount--
+		default:
 			requestCount = 1
 		}
 		return nonceOffer{}, false, requestCount
