@@ -165,6 +165,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Review of the VOLE, the OTs and the tickets](ecdsa-review-vole-1.md)
 - [Second review of the VOLE, the OTs and the tickets](ecdsa-review-vole-2.md)
 - [Two model reviews of the VOLEs from helpers](ecdsa-review-helpers.md)
+- [Review of the reserve, the yields and the cheaper connections](signing-speed-review.md)
 - [Review of layout, names and documentation](style-review.md)
 - [Second review of the bugs that have no fix](limits-without-a-fix.md)
 - [A first use, from the docs alone](new-user-trial.md)

@@ -962,9 +962,10 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 8923bedb | A fixture's stored session generation must sign, instead of being equal to the record's. | The record's now changes with time. One of format 6 that is older than 29 days must be recognized. A second model checked it. |
 | c8973291 | A move from a backup must keep the other side's setting in all 5 cases. | Two cases required its loss. A second model checked it. |
 | a84686bb, 600e64ea, d4e76742 | Five expected failures became plain tests with new steps, because the fixes added a beacon and fields. | Each asserts the same outcome, and more. The test of the move no longer requires a list of discarded values, which a new one does. A second model checked it. |
-| 468e1713 | `TestThreeCorruptECDSASignersCauseNoRefusalOfADistantClient` has 5 clients instead of 1. | With other random numbers, one client found the honest set at once, so the expected failure did not show. Each keeps the bound of 4 refusals. |
-| d4615595 | `TestBusyClientRarelyWaitsForNoncesAcrossRefreshes` allows 7 waits after the first 50 requests, instead of 24 in all. | As strict for refreshes, since the first 50 had 17. **Weaker for those 50**, which [now have 37](connection-cost.md#what-a-request-costs-now). |
-| 6c28f6e1 | Three tests of direct connections dial themselves, and call `OpenStream`. | No assertion changed. |
-| 4429add6 | A simulated handshake costs 0.63 ms and each offered nonce 0.023 ms, instead of 1 ms and nothing. | The same for the 16 nonces of 82e9f125, and stricter for later ones. **A reconnection is now cheaper**, as [measured](connection-cost.md). Each scenario passed on its seed before and after. |
+| 468e1713 | `TestThreeCorruptECDSASignersCauseNoRefusalOfADistantClient` has 5 clients instead of 1. | With other random numbers, one client found the honest set at once, so the expected failure did not show. Each keeps the bound of 4 refusals. A second model checked it. |
+| d4615595 | `TestBusyClientRarelyWaitsForNoncesAcrossRefreshes` allows 7 waits after the first 50 requests, instead of 24 in all. | As strict for refreshes, since the first 50 had 17. **Weaker for those 50**, which [now have 37](connection-cost.md#what-a-request-costs-now). A second model checked it, and found [a bug](bug-nonce-waiters-without-a-request.md) in such waits, whose test now bounds their duration. |
+| 6c28f6e1 | Three tests of direct connections dial themselves, and call `OpenStream`. | No assertion changed. A second model checked it. |
+| 4429add6 | A simulated handshake costs 0.63 ms and each offered nonce 0.023 ms, instead of 1 ms and nothing. | The same for the 16 nonces of 82e9f125, and stricter for later ones. **A reconnection is now cheaper**, as [measured](connection-cost.md). Each scenario passed on its seed before and after. A second model checked it: the new cost is 0.68 of the old, and the measured one 0.61 to 0.73. `400-kill` now depends on it. At the old cost it failed 3 of 8 seeds, and with the fix of [the waiters](bug-nonce-waiters-without-a-request.md) its own; at the new one it passed 11 of 11. |
 | f7ad3c91, 2187c8a4, 09c810df | The tests of `lanes`, `curve`, `blocks` and `modq` follow the new signatures, and run with each instruction set. | Stricter, with the same seeds and counts. A second model checked it. |
-| ec11d10e | `TestOtherTasksOvertakeBackgroundTasksForALimitedTime` is deleted with the rule that it tested. | `TestTaskOvertakesQueuedBackgroundTask` has the order, and `TestBackgroundWorkRunsForHalfOfTheTimeAfterItsDebt` the bound on starvation. Not yet checked by a second model. |
+| ec11d10e | `TestOtherTasksOvertakeBackgroundTasksForALimitedTime` is deleted with the rule that it tested. | `TestTaskOvertakesQueuedBackgroundTask` has the order, and `TestBackgroundWorkRunsForHalfOfTheTimeAfterItsDebt` the bound on starvation. A second model found that the latter passes if the budget is never applied, and added `TestBusyForegroundSuspendsTheYields`. |
+| 8b00ee5c | Three lines in the tests of `volepool` read the singles from their new list. | No assertion changed. A second model checked it. |
