@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/ed25519"
 
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/edverify"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -39,7 +40,7 @@ func (c ConnectionClaim) Verify(t *topology.Topology, signature []byte) (ProvenC
 	if err != nil {
 		return ProvenCredential{}, err
 	}
-	if !ed25519.Verify(credential.PublicKey[:], c.buildStatement(), signature) {
+	if !edverify.Verify(credential.PublicKey, c.buildStatement(), signature) {
 		return ProvenCredential{}, apierror.New(apierror.Unauthenticated,
 			"the signature of credential %q does not match this connection; check the private key and the cluster ID", c.CredentialID)
 	}
