@@ -30,6 +30,6 @@ A move raises all entries to its own version.
 | Record only `added_version` | The random test failed: after a move, the shared version can exceed it. |
 
 **Cost.** Up to 1.1 KB. After a move, a later one revokes a key that a third side has restored meanwhile, and prints that.
-A body of 82e9f125 has no entries, and others lose them after 32 later revocations; then approvers have only the warning.
+A body of 82e9f125 has no entries, and others lose them after 32 later revocations; then approvers have only the warning. That is a [known issue](../docs/known-issues.md).
 
 **Tests.** `provision/randommerge_test.go` and `provision/revokedkey_test.go` failed before. The random test passed 6,000 seeds once, and runs 200.
