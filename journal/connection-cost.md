@@ -1,6 +1,6 @@
 # The cost of a connection, and 1,000 clients
 
-The aim was half of 82e9f125's CPU time per direct connection. **It is missed:** a connection costs 0.6 to 0.7 times as much.
+The aim was half of 82e9f125's CPU time per direct connection. **It is missed:** a connection costs 0.54 to 0.65 times as much in a burst, after the [second pass](#second-pass).
 
 ## Measurements
 
@@ -39,6 +39,44 @@ Single runs at 250 per second on 7 members, in this order, unless the row says o
 **Idle CPUs.** 1,000 clients at once connected in 0.78, 0.74 and 0.90 s, against 0.95, 1.04 and 1.26 in 82e9f125, and 0.98 with only the other changes. The gain is small, since 2 cores are then nearly saturated.
 `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` signed all 2,400 requests on its 5 cores, in 3 runs with the change and 3 without. With the cluster and the clients on 2 cores it signed 342, 522 and 475 with it, and 1,058, 817, 466 and 512 without.
 A process that others starve can have no waiting goroutine. Charging again for a second after a dropped connection gave 780, 131 and 39. That is noisy, but the limit exists for this case, so it stays.
+
+## Second pass
+
+The same benchmark, in 5 alternating runs on the Zen 5 while little else ran in its virtual machine. Runs of one build still differ by up to a third.
+
+| phase | 82e9f125 | first pass | second pass | ratio of the medians to 82e9f125 |
+| --- | --- | --- | --- | --- |
+| 64 at once | 1.26, 1.15, 1.29, 1.18, 1.17 | 0.66, 0.83, 0.81, 0.91 | 0.77, 0.74, 0.82, 0.81, 0.70 | 0.65 |
+| all at once | 1.39, 1.39, 1.48, 1.49, 1.12 | 0.85, 0.87, 0.86, 0.94 | 0.75, 0.78, 0.75, 0.67, 0.85 | 0.54 |
+| 250 per second, one run | 2.15 | 0.93 | 0.85 | 0.40 |
+
+Beside other load the second pass gained more: 0.77 and 0.87 against 1.70 and 1.58 with 64 at once, and 0.81 and 0.61 against 1.29 and 1.57 all at once. The first pass had 1.14 and 1.07 then.
+Two later runs of the second pass, with no control, gave 1.3 to 1.5, probably because the host was busy.
+
+The kernel's times per thread showed what Go's profile omits. The runtime's monitor thread took 0.1 ms per connection, in 4 to 5 wake-ups, because each ordinary system call of an idle process restarts its polling.
+No single change exceeds the noise of the total, so each row has its own counter. They were measured in this order, beside other load.
+
+| change | gain per connection |
+| --- | --- |
+| The API's listener accepts, reads and writes with raw system calls (`rawtcp`) | The monitor thread takes 63 and 66 µs instead of 93 and 117. |
+| The credential's signature by the tables of `edverify` | 48 to 61 µs instead of 85, in profiles. It needs 256 valid signatures of one credential, and the first pass had measured a loss. |
+| Sockets that clients have closed are released every 100 ms | The monitor thread takes 37 and 45 µs instead of 47 and 62. |
+| The small read that ends a handshake is charged, but does not wait again | One timer fewer, which the count of wake-ups does not resolve. Spare ECDSA tickets take 22 µs instead of 32. |
+
+These were not kept:
+
+| option | result |
+| --- | --- |
+| Waits for CPU time that end on multiples of 5 ms; staying on one processor; loading the terms of `edverify` before adding them | Each is within the noise, in 12 or more measurements. |
+| RFC 6979 for the certificate's signature | 26 µs instead of 32, which is not worth losing the randomness. |
+| Handshakes on long-lived goroutines | Not built. Copying stacks takes about 20 µs, and `net/http` runs the handshake itself. |
+| The first ping after 1 to 3 s | Not built. It saves half a ping, but that ping corrects the hello's round trip. |
+| No spare tickets for a set with a member that has never answered | Not built. Clients whose hello took 5 ms ask for them, but the rule would help only this benchmark, whose clients reach one member. |
+
+The wrong guesses were session tickets, for which the SDK does not ask, and the number of system calls, of which only the reads, the writes, the accept and the close matter.
+
+**What stands in the way.** Of about 0.8 ms, the handshake of `crypto/tls` takes 0.37, with 0.23 for the key exchange and the signature. The credential takes 0.05, the nonces 0.04, the collector 0.04,
+the scheduler 0.04, the monitor thread 0.03, and the accept, the close and the tickets 0.02 to 0.03 each. A connection allocates 75 KB, mostly in `crypto/tls`, and has up to 14 page faults of 2 µs.
 
 ## What a request costs now
 

@@ -19,6 +19,7 @@ gigabytes; and 64 silent connections could keep members from reconnecting.
 Connections wait in two queues per listener, before and after the server's first write, and the largest queue gives up its
 oldest. Silent connections therefore do not displace handshakes, nor one port another. Accepts, reads and requests
 wait in one token bucket per listener, so a burst stays in the kernel's backlog. The costs are estimates, not measurements.
+The small read that ends a handshake is charged, but [does not wait again](connection-cost.md#second-pass).
 
 ## Measurements
 
