@@ -133,6 +133,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [CI on slow hosts](ci-on-slow-hosts.md)
 - [Overload in the simulator](simulator-load.md)
 - [A thief in the random seeds](thief.md)
+- [Random orders](random-orders.md)
 - [Fault coverage](fault-coverage.md)
 - [Independent check of the promises](independent-check.md)
 - [The reproduction scripts on the redesigned code](reproductions.md)
@@ -146,6 +147,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [The baseline](baseline.md)
 - [280 nodes on one machine](one-machine.md)
 - [Measuring the fleet on separate machines](fleet-measurement.md)
+- [The fleet without its largest region](lost-region.md)
 - [Where the time goes in the main job](where-the-time-goes.md)
 - [Measuring against the first release](release-measurement.md)
 - [The figures of release 5de5922](second-release-measurement.md)
@@ -168,6 +170,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Review of the reserve, the yields and the cheaper connections](signing-speed-review.md)
 - [Review of layout, names and documentation](style-review.md)
 - [Second review of the bugs that have no fix](limits-without-a-fix.md)
+- [Where the documents promised less, or disagreed](weaker-promises.md)
 - [A first use, from the docs alone](new-user-trial.md)
 - [A manual of 30,000 words](short-manual.md)
 

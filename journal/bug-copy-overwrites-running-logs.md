@@ -41,8 +41,8 @@ A model tester then compared builds with and without the shadow on real processe
 That machine had a fast disk, and memory for all three files. With less, a start may wait while the device writes the shadow.
 
 **What remains.** Without that space there is no protection. A kill in the 3 s before the rescue copy has the effect of a copy over a stopped node.
-The tester found four gaps, now fixed: [a full rescue volume](bug-overwritten-node-waits-for-rescue-space.md), [a copy during the reopening](bug-copy-reaches-a-log-as-it-reopens.md), [shredded logs](bug-shredded-logs-are-rescued-as-they-are.md) and [an idle node's space](bug-idle-third-log-keeps-its-space.md).
 So does a new copy in the moment between the restoration and the next shadow, which lasts as long as opening the log. No test has hit that.
+The tester found four gaps, now fixed: [a full rescue volume](bug-overwritten-node-waits-for-rescue-space.md), [a copy during the reopening](bug-copy-reaches-a-log-as-it-reopens.md), [shredded logs](bug-shredded-logs-are-rescued-as-they-are.md) and [an idle node's space](bug-idle-third-log-keeps-its-space.md).
 
 **Under load.** A script ran `cp -a` of an earlier data directory 4 times over each of 4 live members, across a refresh, while a client created keys. In 2 runs all 22 keys signed after a restart.
 Without the fix all 4 lost their logs, in 1 run.

@@ -4,7 +4,7 @@
 
 A group of exactly 4 members makes 12 [VOLEs](vole.md) by OT for each ECDSA signature. Without AVX-512 they took half of its CPU time: only AES had vectors,
 and the portable GHASH allocated under `runtime/secret`. An earlier AVX2 version had been deleted by the [15% rule](cpu-per-signature.md#the-15-rule).
-The messages had to stay the same, because members of two releases sign together. `TestMessagesAndOutputsMatchTheFirstRelease` pins them.
+The messages had to stay the same on every path, because members with different CPUs sign together. `TestMessagesAndOutputsMatchTheFirstRelease` pins them to those of 82e9f125, although its members have another wire version, and sign with no later one.
 
 ## Method
 

@@ -954,7 +954,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 74479ff7 | The setup of the unreadable shard's test moved into a helper. | No step or assertion changed. A second model checked it. |
 | 4cc09fcf | Two expected failures became plain tests. `TestCopyOverTheLogsOfARunningNodeLosesNoCommit` lets the node notice the copy before the kill, in 8 variants. `TestNodesSignAfterTheirLogsAreRemovedInSequence` waits for the recovery of all members before it signs. | A kill before any step equals a copy over a stopped node, which must take effect. The second test asserts more, but allows a pause of the signing. A second model checked it, and brought the original steps back as the expected failure `TestKillAfterACopyOverTheLogsLosesNoCommit`. |
 | 6525b532 | A profile with only seeds gets its credential's only namespace instead of a refusal. After an abandonment, `node install` leaves a keystore without sealing keys. | Both asserted the former behaviour. The second now also requires that the successor erases that keystore. A second model checked it. The refusal also protected such a profile from an order of 82e9f125, which is now an expected failure. |
-| b92e7b71 | `TestGroupSignsAfterTheShreddingOfEveryDataDirectory` also overwrites the rescued logs. | It required a recovery order, which [is no longer needed](bug-shredded-logs-are-rescued-as-they-are.md). Every assertion stays, and a new test requires that the group continues otherwise. Not yet checked by a second model. |
+| b92e7b71 | `TestGroupSignsAfterTheShreddingOfEveryDataDirectory` also overwrites the rescued logs. | It required a recovery order, which [is no longer needed](bug-shredded-logs-are-rescued-as-they-are.md). Every assertion stays, and a new test requires that the group continues otherwise. A second model checked it: the nodes restart with zeroed logs, as before. |
 | 3be92c39 | The KMS tests' ARNs had the account `000000000000`. | A second model reverted that, with [the rule](bug-unchecked-flags-and-account.md#the-account-of-an-arn-is-no-bug) and its new test. The tests are as before. |
 | 892c33a8 | The audit model's topology has this release's schema version. | No assertion changed. A new test covers the earlier schema. A second model checked it. |
 | bd024709 | The pinned passkey verdicts are checked with `IgnoresBackupFlags`, as log formats up to 5 are. | Every verdict stays. A new test covers format 6. A second model checked it. |
@@ -969,3 +969,8 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | f7ad3c91, 2187c8a4, 09c810df | The tests of `lanes`, `curve`, `blocks` and `modq` follow the new signatures, and run with each instruction set. | Stricter, with the same seeds and counts. A second model checked it. |
 | ec11d10e | `TestOtherTasksOvertakeBackgroundTasksForALimitedTime` is deleted with the rule that it tested. | `TestTaskOvertakesQueuedBackgroundTask` has the order, and `TestBackgroundWorkRunsForHalfOfTheTimeAfterItsDebt` the bound on starvation. A second model found that the latter passes if the budget is never applied, and added `TestBusyForegroundSuspendsTheYields`. |
 | 8b00ee5c | Three lines in the tests of `volepool` read the singles from their new list. | No assertion changed. A second model checked it. |
+| c4b57c84, 0a9df056, 5ddde0e2 | The expected failures for a self-admission before the first tick, a file that stops key generation and a missing bind mount became plain tests. | Each keeps its steps and assertions, and the last two assert more. A second model checked it. |
+| de694245 | `TestArchiveInARescueCopyKeepsTheFormerKeystore` became a plain test, and also runs the erasure of `node install`. | Stricter: it also requires the archive, and the erasure without one. A second model checked it. |
+| 2087868b | The expected failures for a missed authorization and a refused topology became plain tests with new steps. | The first requires a refusal of 4 profiles, where it allowed a refusal or the former namespace. The second gives 4 nodes the present version, and allows a minute of calls where it had one fetch, but compares the whole document. A second model checked it. |
+| 09c810df, 44176f05 | The timing tests call the fused kernels instead of their parts. | Their limits and inputs stay, apart from the sums' new layout. A second model checked it. |
+| fb7a972b | The binary of the process tests keeps the caller's `GOEXPERIMENT`. | It has the vector paths if the test has them. A second model checked it. |

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Members of different releases make VOLEs together. Release 82e9f125 computed the expected digest.
+// Members of one wire version make VOLEs together, whatever their release. Release 82e9f125 computed the expected digest.
 func TestMessagesAndOutputsMatchTheFirstRelease(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 6)
 	sender, receiver := createSetup(t)
