@@ -29,7 +29,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
-	"github.com/dilmun-keyvault/dilmun/internal/network/rawtcp"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/node/audit"
 	"github.com/dilmun-keyvault/dilmun/internal/server/apiserver"
@@ -160,7 +159,7 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 			return nil, err
 		}
 	}
-	peerListener, err := n.openListener("peer_listen", config.PeerListen, listenTCP)
+	peerListener, err := n.openListener("peer_listen", config.PeerListen)
 	if err != nil {
 		return nil, err
 	}
@@ -216,7 +215,7 @@ func (n *node) dispatchMessage(message transport.Message) {
 // serve runs the API, the admin endpoints and the file watcher until ctx ends or one of them fails.
 func (n *node) serve(ctx context.Context) error {
 	// The API listens only now, so that clients of a starting node fail over at once.
-	apiListener, err := n.openListener("api_listen", n.config.APIListen, rawtcp.Listen)
+	apiListener, err := n.openListener("api_listen", n.config.APIListen)
 	if err != nil {
 		return err
 	}
@@ -227,7 +226,7 @@ func (n *node) serve(ctx context.Context) error {
 	})
 	tasks, ctx := errgroup.WithContext(ctx)
 	if n.config.AdminListen != "" {
-		adminListener, err := n.openListener("admin_listen", n.config.AdminListen, listenTCP)
+		adminListener, err := n.openListener("admin_listen", n.config.AdminListen)
 		if err != nil {
 			return err
 		}
@@ -253,10 +252,8 @@ func (n *node) close() {
 	n.logger.Info("node stopped")
 }
 
-func listenTCP(address string) (net.Listener, error) { return net.Listen("tcp", address) }
-
-func (n *node) openListener(key, address string, listen func(address string) (net.Listener, error)) (net.Listener, error) {
-	listener, err := listen(address)
+func (n *node) openListener(key, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen on %s; check that the address is local and that the node is not already running: %w", key, err)
 	}

@@ -30,8 +30,6 @@ const (
 const (
 	// maxRecordSize is the size of a TLS record's plaintext.
 	maxRecordSize = 16 << 10
-	// maxFinalFlightSize holds the end of a client's TLS handshake, with the hello of a direct connection.
-	maxFinalFlightSize = 640
 	// maxDecodingSize lets one full record be decoded beside the first requests of several clients.
 	maxDecodingSize = 2*maxRecordSize - 1
 	// maxDecodingTime ends the turn of a connection that is blocked elsewhere than in Read.
@@ -124,12 +122,6 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 			return 0, net.ErrClosed
 		}
 		c.charge(size*sizePerReadByte, systemCallTime+time.Duration(size*sizePerReadByte)*timePerReservedByte)
-	} else if c.readSize == 0 && size <= maxFinalFlightSize {
-		// The handshake has had its turn, and each has one such read, so later connections wait for its time. A
-		// second wait would cost a wake-up, and the client would take it for the round trip of a distant node.
-		c.listener.chargeTime(systemCallTime + time.Duration(size)*timePerReadByte)
-		c.addSize(size * sizePerReadByte)
-		c.startDecoding(size)
 	} else if c.charge(size*sizePerReadByte, systemCallTime+time.Duration(size)*timePerReadByte) {
 		c.startDecoding(size)
 	}

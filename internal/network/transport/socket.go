@@ -13,12 +13,15 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
-	"github.com/dilmun-keyvault/dilmun/internal/network/rawtcp"
 	"github.com/dilmun-keyvault/dilmun/internal/network/tcpdial"
 )
 
-// From maxBBRRoundTrip on, 4 packets per round trip carry at most 160 messages per second.
-const maxBBRRoundTrip = 25 * time.Millisecond
+const (
+	// maxTransferSize bounds one non-blocking system call, which cannot be preempted.
+	maxTransferSize = 256 << 10
+	// From maxBBRRoundTrip on, 4 packets per round trip carry at most 160 messages per second.
+	maxBBRRoundTrip = 25 * time.Millisecond
+)
 
 // socket is the layer between TLS and TCP. After startBuffering, Write only appends
 // ciphertext to a buffer, and flush passes that to the kernel without blocking.
@@ -138,7 +141,7 @@ func (s *socket) readOnce(buffer []byte, mayBlock bool) (int, error) {
 		return s.limited.Read(buffer)
 	}
 	r := &s.reading
-	r.buffer, r.mayBlock = buffer, mayBlock
+	r.buffer, r.mayBlock = buffer[:min(len(buffer), maxTransferSize)], mayBlock
 	err := s.raw.Read(r.callback)
 	r.buffer = nil
 	if err = cmp.Or(err, r.err); err != nil {
@@ -153,7 +156,7 @@ func (s *socket) readOnce(buffer []byte, mayBlock bool) (int, error) {
 func (s *socket) tryRead(descriptor uintptr) (isDone bool) {
 	r := &s.reading
 	for r.err = syscall.EINTR; r.err == syscall.EINTR; { //nolint:errorlint // The error is never wrapped, and errors.Is takes a microsecond with cold caches.
-		r.size, r.err = rawtcp.ReadDescriptor(descriptor, r.buffer)
+		r.size, r.err = readDescriptor(descriptor, r.buffer)
 	}
 	if r.err != syscall.EAGAIN { //nolint:errorlint
 		return true
@@ -201,14 +204,14 @@ func (s *socket) writeBlocking(data []byte) (int, error) {
 // writeNonBlocking makes one system call. After an error, a blocking write repeats the call and reports it.
 func (s *socket) writeNonBlocking(data []byte) (writtenSize int) {
 	w := &s.writing
-	w.buffer, w.size = data, 0
+	w.buffer, w.size = data[:min(len(data), maxTransferSize)], 0
 	_ = s.raw.Write(w.callback)
 	w.buffer = nil
 	return max(w.size, 0)
 }
 
 func (s *socket) tryWrite(descriptor uintptr) (isDone bool) {
-	s.writing.size, _ = rawtcp.WriteDescriptor(descriptor, s.writing.buffer)
+	s.writing.size, _ = writeDescriptor(descriptor, s.writing.buffer)
 	return true
 }
 

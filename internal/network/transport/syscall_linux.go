@@ -2,17 +2,38 @@ package transport
 
 import (
 	"strings"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/dilmun-keyvault/dilmun/internal/network/rawtcp"
 )
+
+// The descriptors are non-blocking, so these calls need not notify the Go
+// scheduler. Notifying it wakes the runtime's monitor thread for each message
+// of an otherwise idle node (journal/transport.md).
+
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return transferBytes(syscall.SYS_READ, descriptor, buffer)
+}
+
+func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
+	return transferBytes(syscall.SYS_WRITE, descriptor, data)
+}
+
+func transferBytes(call, descriptor uintptr, buffer []byte) (int, error) {
+	size, _, errno := syscall.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(size), nil
+}
 
 // replaceBBR selects a loss-based congestion control if the round trip is at least minRoundTrip. Every 10 s, BBR limits a connection to
 // 4 packets per round trip for 200 ms. It stays on short paths, because it alone keeps its window between bursts (journal/tail-latency.md).
 func replaceBBR(descriptor int, minRoundTrip time.Duration) {
-	if time.Duration(rawtcp.GetInfo(uintptr(descriptor)).Rtt)*time.Microsecond < minRoundTrip {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || time.Duration(info.Rtt)*time.Microsecond < minRoundTrip {
 		return
 	}
 	if name, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION); strings.HasPrefix(name, "bbr") &&

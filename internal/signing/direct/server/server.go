@@ -4,9 +4,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -40,9 +38,6 @@ const (
 	recoveryTime = 2 * time.Second
 	// checkInterval is the silence after which a connection is closed.
 	checkInterval = direct.MaxSilence
-	// The sockets that authenticated clients have closed are released together, once per closeInterval.
-	// Each close would otherwise wake the runtime's monitor thread (package rawtcp).
-	closeInterval = 100 * time.Millisecond
 )
 
 // Config holds everything that a Server uses.
@@ -60,8 +55,7 @@ type Config struct {
 
 // Server is the signer's end of all direct connections. It is safe for concurrent use.
 type Server struct {
-	config    Config
-	startTime time.Time
+	config Config
 	// degradedTime is nil, or when a status last found a cause of Status.IsDegraded.
 	degradedTime atomic.Pointer[time.Time]
 
@@ -84,7 +78,7 @@ type serverConnection struct {
 
 // New returns a Server that serves nothing until RegisterProtocol.
 func New(config Config) *Server {
-	s := &Server{config: config, startTime: time.Now(), connections: map[*serverConnection]bool{}}
+	s := &Server{config: config, connections: map[*serverConnection]bool{}}
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "dilmun_direct_connections", Help: "Open connections of clients that coordinate for themselves.",
 	}, func() float64 {
@@ -111,9 +105,7 @@ func (s *Server) RegisterProtocol(ctx context.Context, httpServer *http.Server, 
 				defer context.AfterFunc(ctx, stream.Close)()
 				defer stream.Close()
 				stream.JoinBatch(s.config.Batch)
-				if errors.Is(s.serveStream(stream, chargeRateLimit), io.EOF) {
-					time.Sleep(closeInterval - time.Since(s.startTime)%closeInterval)
-				}
+				s.serveStream(stream, chargeRateLimit)
 			}
 		},
 	}
@@ -187,12 +179,11 @@ func (s *Server) sendStatus(stream *transport.Stream, reply direct.Status) {
 	stream.Send(direct.EncodeControlFrame(&reply))
 }
 
-// serveStream returns the read error that has ended an admitted connection, or nil.
-func (s *Server) serveStream(stream *transport.Stream, chargeRateLimit func(*topology.Credential) error) error {
+func (s *Server) serveStream(stream *transport.Stream, chargeRateLimit func(*topology.Credential) error) {
 	c, err := s.admitConnection(stream)
 	if err != nil {
 		s.sendStatus(stream, direct.Status{Refusal: err.Error()})
-		return nil
+		return
 	}
 	defer s.removeConnection(c)
 	stream.HoldWrites()
@@ -216,7 +207,7 @@ func (s *Server) serveStream(stream *transport.Stream, chargeRateLimit func(*top
 	defer client.Close()
 	stream.ReleaseWrites()
 	s.scheduleCheck(c)
-	return s.receiveFrames(c, client)
+	s.receiveFrames(c, client)
 }
 
 func (s *Server) admitConnection(stream *transport.Stream) (*serverConnection, error) {
@@ -305,7 +296,7 @@ func (s *Server) scheduleCheck(c *serverConnection) {
 // receiveFrames runs until the connection fails or a frame is malformed. The
 // replies to requests that arrived together share their arithmetic and one write, and none waits for
 // a request that has yet to arrive.
-func (s *Server) receiveFrames(c *serverConnection, client *signer.Client) error {
+func (s *Server) receiveFrames(c *serverConnection, client *signer.Client) {
 	heldCount := 0
 	releaseReplies := func() {
 		if heldCount > 0 {
@@ -323,7 +314,7 @@ func (s *Server) receiveFrames(c *serverConnection, client *signer.Client) error
 	for {
 		frame, err := c.Receive(direct.MaxFrameSize)
 		if err != nil {
-			return err
+			return
 		}
 		if heldCount++; heldCount == 1 {
 			c.HoldWrites()
@@ -331,7 +322,7 @@ func (s *Server) receiveFrames(c *serverConnection, client *signer.Client) error
 		if direct.IsControlFrame(frame) && len(frame) == len(direct.PingFrame) {
 			s.sendStatus(c.Stream, direct.Status{})
 		} else if !client.ReceiveBatched(frame) {
-			return nil
+			return
 		}
 		if heldCount == maxHeldFrameCount {
 			releaseReplies()
