@@ -49,6 +49,8 @@ The first refusal names the group with 4 members, whose ECDSA signatures all nee
 
 ### A lost region
 
+[lost-region.md](lost-region.md) has later runs, with nodes of 2 cores and a cut that outlasts the reserve.
+
 The 14 nodes were ready 0.5 to 1.6 s after their restart. 40 clients then created 200,000 passkey wallets in 38 s, and the regions got round trips of 14, 66 and 54 ms. [performance.md](../docs/performance.md#fleet) has the windows.
 The cuts took about 1 s to apply, so each "first 5 s" is a window of 6 s. The nodes were not restarted, and a cut was shorter than the reserve.
 
