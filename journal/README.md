@@ -148,6 +148,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [280 nodes on one machine](one-machine.md)
 - [Measuring the fleet on separate machines](fleet-measurement.md)
 - [The fleet without its largest region](lost-region.md)
+- [ECDSA with exactly 4 members](four-members.md)
 - [Where the time goes in the main job](where-the-time-goes.md)
 - [Measuring against the first release](release-measurement.md)
 - [The figures of release 5de5922](second-release-measurement.md)

@@ -1,6 +1,6 @@
 # The cost of a connection, and 1,000 clients
 
-The aim was half of 82e9f125's CPU time per direct connection. **It is missed:** a connection costs 0.54 to 0.65 times as much in a burst, after the [second pass](#second-pass).
+The aim was half of 82e9f125's CPU time per direct connection. **It is missed:** on a quiet Zen 3, a connection costs 0.52 to 0.56 times as much, by the medians of [the last series](#what-was-kept).
 
 ## Measurements
 
@@ -77,6 +77,19 @@ The wrong guesses were session tickets, for which the SDK does not ask, and the 
 
 **What stands in the way.** Of about 0.8 ms, the handshake of `crypto/tls` takes 0.37, with 0.23 for the key exchange and the signature. The credential takes 0.05, the nonces 0.04, the collector 0.04,
 the scheduler 0.04, the monitor thread 0.03, and the accept, the close and the tickets 0.02 to 0.03 each. A connection allocates 75 KB, mostly in `crypto/tls`, and has up to 14 page faults of 2 µs.
+
+## What was kept
+
+Of the second pass, only the tables of `edverify` stay. The other three changes (94737714, 71e5cc2c and 9aa5fead) saved about 65 µs together, and did not reach the aim on the Zen 5.
+They replaced `net.TCPListener` for all API traffic, and added a special case to the flood limiter. cd9e04f4 reverts them. It alternated with 82e9f125 on a quiet Zen 3:
+
+| phase | 82e9f125 | cd9e04f4 | ratio of the medians |
+| --- | --- | --- | --- |
+| 64 at once | 1.72, 1.54, 1.46 | 0.70, 0.86, 0.83 | 0.54 |
+| all at once | 1.65, 1.66, 1.80 | 0.92, 0.90, 1.07 | 0.56 |
+| 250 per second | 2.18, 1.98, 2.12 | 1.05, 1.11, 1.23 | 0.52 |
+
+By subtraction the reverted changes would give 0.49 to 0.52 there. That was not measured.
 
 ## What a request costs now
 
