@@ -974,3 +974,6 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 2087868b | The expected failures for a missed authorization and a refused topology became plain tests with new steps. | The first requires a refusal of 4 profiles, where it allowed a refusal or the former namespace. The second gives 4 nodes the present version, and allows a minute of calls where it had one fetch, but compares the whole document. A second model checked it. |
 | 09c810df, 44176f05 | The timing tests call the fused kernels instead of their parts. | Their limits and inputs stay, apart from the sums' new layout. A second model checked it. |
 | fb7a972b | The binary of the process tests keeps the caller's `GOEXPERIMENT`. | It has the vector paths if the test has them. A second model checked it. |
+| 98c545e8, cd9e04f4, c9f3f425 | Each reverts a change that no release had, and removes or restores its tests in the same commit. | The tests that they remove came with the reverted code. A second model checked the first and the last; the author of cd9e04f4 had written none of its tests. |
+| f64ad0ab, b528893a, 17c1b1bd | Tests that were less than an hour old follow their code in the same commit: the debt of background work, the model of random moves of the root, and the beacons in replies. | The first allows 0.4 ms where it was exact, since a step no longer counts as a stall. The second runs 200 seeds instead of 60. A second model read the changes. |
+| 6f5b5b1a, 2822facd | The expected failure for a second fork became a plain test, and the timing test has one more subject. | Stricter. A second model checked it. |
