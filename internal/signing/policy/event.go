@@ -66,7 +66,9 @@ type (
 	Condition struct {
 		Member     seat.Index
 		IsDegraded bool
-		RoundTrip  time.Duration
+		// IsBusy means that the member has declined the last handshake for lack of CPU time. Nothing authenticates that, so it only selects among retryable codes.
+		IsBusy    bool
+		RoundTrip time.Duration
 	}
 )
 

@@ -23,8 +23,8 @@ type peer struct {
 	probeTime time.Time
 	// probeInterval doubles with each probe that the member has not answered, because a busy member must read them all.
 	probeInterval time.Duration
-	// isDegraded is that of the last Condition.
-	isDegraded bool
+	// isDegraded and isBusy are those of the last Condition.
+	isDegraded, isBusy bool
 	// load counts this coordinator's attempts that the member has not answered.
 	load    int
 	latency latency
@@ -48,8 +48,9 @@ func (p *peer) isSuspect(now time.Time) bool {
 }
 
 func (e Condition) applyTo(m *Machine) {
-	if m.peers[e.Member].isDegraded = e.IsDegraded; e.RoundTrip > 0 {
-		m.peers[e.Member].latency.addRoundTrip(e.RoundTrip, m.now)
+	p := &m.peers[e.Member]
+	if p.isDegraded, p.isBusy = e.IsDegraded, e.IsBusy; e.RoundTrip > 0 {
+		p.latency.addRoundTrip(e.RoundTrip, m.now)
 	}
 }
 
@@ -59,6 +60,11 @@ func (m *Machine) GetSilentMembers(minSilence time.Duration) seat.Set {
 		since := m.peers[index].silentSince
 		return !since.IsZero() && m.now.Sub(since) >= minSilence
 	})
+}
+
+// getBusyMembers returns the members that are alive, although they have declined this client's connection.
+func (m *Machine) getBusyMembers() seat.Set {
+	return seat.Full.Filter(func(index seat.Index) bool { return m.peers[index].isBusy })
 }
 
 // sendProbes asks those of members that are silent or have no round trip within maxAge and no attempt whose reply will give one.

@@ -38,8 +38,7 @@ func (m *Machine) getMissingMembers(r *request) seat.Set {
 }
 
 // hasQuorum reports whether some set has no missing member and no silent link, and has not failed r.
-func (m *Machine) hasQuorum(r *request) bool {
-	missing := m.getMissingMembers(r)
+func (m *Machine) hasQuorum(r *request, missing seat.Set) bool {
 	return slices.ContainsFunc(signerSets, func(signers seat.Set) bool {
 		return signers&missing == 0 && r.exclusions[signers].count == 0 && (!r.hasRounds() || !m.failures.hasSilentLink(signers, m.now))
 	})
@@ -52,7 +51,8 @@ func (m *Machine) isShedByOutage(r *request) bool {
 
 // buildRefusal explains why a request got no signature in time. A quorum that has returned too late for it is no overload.
 func (m *Machine) buildRefusal(r *request) *apierror.Error {
-	if m.hasQuorum(r) && !r.startTime.Before(m.outageTime) && !m.isShedByOutage(r) {
+	missing := m.getMissingMembers(r) &^ m.getBusyMembers()
+	if m.hasQuorum(r, missing) && !r.startTime.Before(m.outageTime) && !m.isShedByOutage(r) {
 		return apierror.NewOverloaded(admission.RetryAfter, "group %d cannot sign all %v requests of credential %q in time", r.Key.Group, r.Key.Scheme, r.CredentialID)
 	}
 	detail := ""
@@ -62,5 +62,5 @@ func (m *Machine) buildRefusal(r *request) *apierror.Error {
 		}
 	}
 	return apierror.New(apierror.NoQuorum, "no %d members of group %d gave a valid signature in time (seats %v are silent or declined%s); retry, and check `dilmun status`",
-		seat.Threshold, r.Key.Group, m.getMissingMembers(r), detail)
+		seat.Threshold, r.Key.Group, missing, detail)
 }

@@ -265,7 +265,7 @@ func (m *Machine) showsOutage(r *request) bool {
 	if last := len(r.attempts) - 1; last > 0 && r.attempts[last].isOver && m.now.Sub(r.attempts[0].startTime) >= retry.MaxHedgeDelay {
 		missing = m.getMissingMembers(r)
 	}
-	return missing.GetSize() > seat.Count-seat.Threshold
+	return (missing &^ m.getBusyMembers()).GetSize() > seat.Count-seat.Threshold
 }
 
 // checkBlockedRequest returns an error if r should not wait for a set to become available.
@@ -288,7 +288,7 @@ func (m *Machine) startFallback(r *request) {
 	if m.now.Sub(r.startTime) <= r.Deadline.Sub(m.now) {
 		evidence = &request{Request: r.Request}
 	}
-	if !m.hasQuorum(evidence) && m.GetSilentMembers(0) != seat.Full && m.config.Budget.StartFallback(m.now.Sub(m.fallbackTime) >= RequestTimeout) {
+	if !m.hasQuorum(evidence, m.getMissingMembers(evidence)) && m.GetSilentMembers(0) != seat.Full && m.config.Budget.StartFallback(m.now.Sub(m.fallbackTime) >= RequestTimeout) {
 		m.fallbackTime, r.HasFallback = m.now, false
 		m.addAction(Fallback{RequestID: r.ID})
 		r.flow.queue.RemoveEntry(&r.entry, false, m.now)
