@@ -147,7 +147,8 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 	if len(q.items) == 0 {
 		return commands
 	}
-	freeSlots, isReserved := map[curve.ID]int{}, map[curve.ID]bool{}
+	// The state does not show reservedSlots, which the earlier reservations of this entry take.
+	freeSlots, reservedSlots := map[curve.ID]int{}, map[curve.ID]int{}
 	for _, c := range curve.IDs {
 		freeSlots[c] = view.State.CountFreeSlots(c)
 	}
@@ -180,15 +181,11 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 		}
 		if request := command.Request; isFresh && request != nil && view.State.IsReservationDue(request) {
 			keyCurve := request.Scheme.GetCurve()
-			if _, freeCount := view.State.FindImportShard(request); freeCount == 0 {
-				if view.Scheduler.ImportCurve = cmp.Or(view.Scheduler.ImportCurve, keyCurve); canGenerate {
-					return false
-				}
-			} else if isReserved[keyCurve] {
-				// The state does not show what the earlier reservation of this entry leaves.
+			if _, freeCount := view.State.FindImportShard(request); freeCount > reservedSlots[keyCurve] {
+				reservedSlots[keyCurve] += int(request.Count)
+			} else if view.Scheduler.ImportCurve = cmp.Or(view.Scheduler.ImportCurve, keyCurve); canGenerate {
 				return false
 			}
-			isReserved[keyCurve] = true
 		}
 		if isFresh && view.admitCommand(item) && q.admitRepaired(command.Repaired, commands, view) {
 			commands, load = append(commands, *command), load.addLoad(item.load)

@@ -165,8 +165,8 @@ func (s *Scheduler) chooseKeygen(view *View) (groupstate.Subject, bool) {
 	c := cmp.Or(s.ExhaustedCurve, slices.MaxFunc(curve.IDs, func(a, b curve.ID) int { return view.countMissingSpares(a) - view.countMissingSpares(b) }))
 	isNeeded := c == s.ExhaustedCurve || view.countMissingSpares(c) > 0
 	subject := view.State.GetKeygenSubject(c, view.State.GetNewShardSize(c, settings.ShardSize))
-	// Spare keys come first, or a long import would keep the group from replacing them.
-	if !isNeeded && s.ImportCurve != 0 {
+	// While both kinds of shard are needed they alternate, so that neither a long import nor a bulk creation starves the other.
+	if s.ImportCurve != 0 && (!isNeeded || next > 0 && view.State.Shards[next-1].Imports == nil) {
 		subject, isNeeded = view.State.GetImportSubject(s.ImportCurve, settings.ShardSize), true
 	}
 	return subject,

@@ -7,7 +7,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestImportGetsAShardDuringABulkCreation(t *testing.T) {
@@ -27,6 +26,5 @@ func TestImportGetsAShardDuringABulkCreation(t *testing.T) {
 		return count
 	}
 	require.Positive(t, countImportShards(0))
-	count := countImportShards(curve.Ed25519)
-	testenv.ExpectFailure(t, "A bulk creation starves imports", func(t require.TestingT) { require.Positive(t, count) })
+	require.Equal(t, 4, countImportShards(curve.Ed25519))
 }
