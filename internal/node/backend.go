@@ -104,7 +104,7 @@ func (b backend) CompareBranch(ctx context.Context, part *groupstate.RestorePart
 
 func (b backend) Submit(ctx context.Context, request *auth.Request) (member.Reply, error) {
 	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(member.Reply, error)) {
-		plane.Submit(request, func(reply member.Reply) { finish(reply, reply.Err) })
+		plane.Submit(ctx, request, func(reply member.Reply) { finish(reply, reply.Err) })
 	})
 }
 

@@ -40,7 +40,7 @@ const (
 type controlPlane interface {
 	eventloop.Member
 	Receive(member.Envelope)
-	Submit(*auth.Request, func(member.Reply))
+	Submit(context.Context, *auth.Request, func(member.Reply))
 	GetState() (*groupstate.State, error)
 	ProposeCommand(*groupstate.Command)
 	GetStatus() member.Status

@@ -1,6 +1,8 @@
 package member
 
 import (
+	"context"
+
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/control/requests"
@@ -13,14 +15,15 @@ import (
 // has authenticated it. Submit calls done exactly once, in this or a later call: when
 // 4 members have applied or rejected the request, within 2 s if fewer than 4 members run, and
 // after at most 30 s otherwise. Only an error with apierror.OutcomeRejected is final.
+// Once ctx has ended, the request takes effect only if the leader proposes it within requests.QueueTimeout.
 // A ListKeys request bypasses the log, and gets an empty reply once Config.Ring has every acknowledged key.
-func (m *Member) Submit(request *auth.Request, done func(Reply)) {
+func (m *Member) Submit(ctx context.Context, request *auth.Request, done func(Reply)) {
 	if m.replica == nil || m.getRefusal() != "" {
 		done(Reply{Err: apierror.New(apierror.Unavailable, "the node is %s; use another member of the group", m.getOwnStatus().State)})
 		return
 	}
 	m.holdCancellation(request)
-	m.requests.Submit(&requests.View{State: m.state, Topology: m.topology.Topology, Now: m.getUptime()}, request, done)
+	m.requests.Submit(ctx, &requests.View{State: m.state, Topology: m.topology.Topology, Now: m.getUptime()}, request, done)
 }
 
 func (m *Member) buildRequestView() *requests.View {

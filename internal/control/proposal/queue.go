@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/control/requests"
@@ -21,8 +20,7 @@ import (
 
 const (
 	maxQueuedPerMember = requests.MaxPendingCount
-	// queueTimeout drops a command that its sender no longer repeats.
-	queueTimeout = 8 * deadline.ResendInterval
+	queueTimeout       = requests.QueueTimeout
 	// repairedInterval separates a seat's Repaired commands for one epoch of a shard. Each voids a running exchange.
 	repairedInterval = refresh.ExclusionTime
 )

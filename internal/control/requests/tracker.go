@@ -4,6 +4,7 @@ package requests
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ import (
 const (
 	// MaxPendingCount bounds the reads that wait at one member's barrier, and separately its other requests.
 	MaxPendingCount = 4096
+	// QueueTimeout is the time after which the leader drops a command that its sender no longer repeats.
+	QueueTimeout = 8 * deadline.ResendInterval
 	// A request fails once it is noQuorumTimeout old and has seen no quorum for
 	// quorumGrace, so that a member that stalls briefly fails no request.
 	noQuorumTimeout = 1300 * time.Millisecond
@@ -34,6 +37,8 @@ const (
 )
 
 type pendingRequest struct {
+	// ctx ends when the caller leaves.
+	ctx                           context.Context
 	request                       *auth.Request
 	done                          func(Reply)
 	submittedAt, sendAt, quorumAt time.Duration
@@ -119,14 +124,14 @@ type Tracker struct {
 func (t *Tracker) IsEmpty() bool { return len(t.requests) == 0 }
 
 // Submit refuses a request at once if the backlog is too large. Otherwise Advance or FailAll calls done.
-// It reads only State, Topology and Now of view.
-func (t *Tracker) Submit(view *View, request *auth.Request, done func(Reply)) {
+// It reads only State, Topology and Now of view. Once ctx has ended, the request is no longer sent to the leader.
+func (t *Tracker) Submit(ctx context.Context, view *View, request *auth.Request, done func(Reply)) {
 	isCopy := slices.ContainsFunc(t.requests, func(pending *pendingRequest) bool { return bytes.Equal(pending.request.Signature, request.Signature) })
 	if t.exceedsPendingLimit(view, request) || !isCopy && t.exceedsCreationLimit(view, request) {
 		done(Reply{Err: apierror.New(apierror.Overloaded, "%d requests are waiting for the group's log", len(t.requests))})
 		return
 	}
-	t.requests = append(t.requests, &pendingRequest{request: request, done: done, submittedAt: view.Now, isCopy: isCopy})
+	t.requests = append(t.requests, &pendingRequest{ctx: ctx, request: request, done: done, submittedAt: view.Now, isCopy: isCopy})
 }
 
 // exceedsPendingLimit counts reads and other requests separately. A read needs no log entry, and one follows each
@@ -152,11 +157,14 @@ func (t *Tracker) FailAll(err error) {
 // Advance sends what is due, and answers the requests that are complete or have timed out.
 func (t *Tracker) Advance(view *View) {
 	now := view.Now
+	t.dropAbandoned(view)
 	t.requests = slices.DeleteFunc(t.requests, func(pending *pendingRequest) bool {
 		if view.hasQuorum() {
 			pending.quorumAt = now
 		}
 		switch age := now - pending.submittedAt; {
+		case pending.ctx.Err() != nil:
+			return false
 		case pending.advanceReply(view):
 			pending.done(pending.reply)
 		case pending.replyBy != 0:
@@ -180,6 +188,29 @@ func (t *Tracker) Advance(view *View) {
 		default:
 			return false
 		}
+		return true
+	})
+}
+
+// dropAbandoned removes the requests whose callers have left. One that the leader may still propose stays in the backlog
+// until then, so that callers that leave early cannot exceed its limit.
+func (t *Tracker) dropAbandoned(view *View) {
+	countedSignatures := map[string]bool{}
+	t.requests = slices.DeleteFunc(t.requests, func(pending *pendingRequest) bool {
+		if pending.ctx.Err() == nil {
+			// This repetition takes the place of a dropped request in the backlog.
+			if signature := pending.request.Signature; pending.isCopy && countedSignatures[string(signature)] {
+				pending.isCopy, countedSignatures[string(signature)] = false, false
+			}
+			return false
+		}
+		if !pending.isCopy && pending.sendAt != 0 && view.Now < pending.sendAt-deadline.ResendInterval+QueueTimeout && pending.findDecision(view.State) == nil {
+			return false
+		}
+		if !pending.isCopy {
+			countedSignatures[string(pending.request.Signature)] = true
+		}
+		pending.done(Reply{Err: apierror.New(apierror.Unavailable, "the caller has left before the request was acknowledged")})
 		return true
 	})
 }

@@ -68,11 +68,11 @@ func TestBacklogLimitsCreations(t *testing.T) {
 			view.State.Shards = []*groupstate.Shard{{Curve: curve.Ed25519, SlotCount: test.spareCount}}
 			for number := 0; refusal == nil; number++ {
 				view.Now += test.delay
-				tracker.Submit(view, newCreation(number, test.keyCount), func(reply Reply) { refusal = reply.Err })
+				tracker.Submit(t.Context(), view, newCreation(number, test.keyCount), func(reply Reply) { refusal = reply.Err })
 			}
 			require.Equal(t, apierror.Overloaded, apierror.GetCode(refusal))
 			require.Len(t, tracker.requests, test.expected)
-			tracker.Submit(view, newCreation(0, test.keyCount), func(Reply) { t.Error("the copy of a pending creation was refused") })
+			tracker.Submit(t.Context(), view, newCreation(0, test.keyCount), func(Reply) { t.Error("the copy of a pending creation was refused") })
 		})
 	}
 }
@@ -97,7 +97,7 @@ func TestRequestEndsWithFourAcknowledgementsOrATimeout(t *testing.T) {
 			view.SendCommand = func(command *groupstate.Command) {
 				view.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{*command}), [32]byte{})
 			}
-			tracker.Submit(view, newCreation(0, 1), func(reply Reply) { code = apierror.GetCode(reply.Err) })
+			tracker.Submit(t.Context(), view, newCreation(0, 1), func(reply Reply) { code = apierror.GetCode(reply.Err) })
 			tracker.Advance(view)
 			for i := range test.settled.All() {
 				view.SettledIndexes[i] = view.State.Index
@@ -125,7 +125,7 @@ func TestCreationGetsNoAnswerFromALogOfAnEarlierFormat(t *testing.T) {
 	var tracker Tracker
 	view := newView(t)
 	view.State.Format = 3
-	tracker.Submit(view, newCreation(0, 1).WithStepOptions(auth.StepOptions{IsQuery: true}), func(reply Reply) { require.True(t, reply.Flags.IsOpen) })
+	tracker.Submit(t.Context(), view, newCreation(0, 1).WithStepOptions(auth.StepOptions{IsQuery: true}), func(reply Reply) { require.True(t, reply.Flags.IsOpen) })
 	tracker.Advance(view)
 	require.False(t, tracker.IsEmpty())
 	view.State.Format = groupstate.FormatVersion
@@ -138,12 +138,12 @@ func TestCreationWithTwoNamesIsRefusedOnlyBeforeItsFirstStep(t *testing.T) {
 	view := newView(t)
 	view.State.Shards = []*groupstate.Shard{{Curve: curve.Ed25519, SlotCount: shardSize}}
 	for number := range maxCreationBacklog {
-		tracker.Submit(view, newCreation(number, 1), func(Reply) { t.Error("a creation within the limit was refused") })
+		tracker.Submit(t.Context(), view, newCreation(number, 1), func(Reply) { t.Error("a creation within the limit was refused") })
 	}
 	creation := &auth.Request{Operation: auth.CreateKey, RequestID: "signup", Label: "user", Scheme: keyid.Ed25519, Count: 1, ExpiresAtMS: 1000}
 	creation.Sign("cluster", "client", credentialKey)
 	var refusal error
-	tracker.Submit(view, creation.WithStepOptions(auth.StepOptions{Names: auth.LabelOnly, IsQuery: true}), func(reply Reply) { refusal = reply.Err })
+	tracker.Submit(t.Context(), view, creation.WithStepOptions(auth.StepOptions{Names: auth.LabelOnly, IsQuery: true}), func(reply Reply) { refusal = reply.Err })
 	require.Equal(t, apierror.Overloaded, apierror.GetCode(refusal))
-	tracker.Submit(view, creation.WithStepOptions(auth.StepOptions{IDStep: 1}), func(Reply) { t.Error("the last step was refused") })
+	tracker.Submit(t.Context(), view, creation.WithStepOptions(auth.StepOptions{IDStep: 1}), func(Reply) { t.Error("the last step was refused") })
 }

@@ -92,7 +92,7 @@ func (b logBackend) Submit(_ context.Context, request *auth.Request) (member.Rep
 		HasAllKeys:    true, IsCurrent: func(*requests.ReadPoint) bool { return true },
 	}
 	var tracker requests.Tracker
-	tracker.Submit(view, request, func(result requests.Reply) { reply = result })
+	tracker.Submit(context.Background(), view, request, func(result requests.Reply) { reply = result })
 	tracker.Advance(view)
 	for i := range view.SettledIndexes {
 		view.SettledIndexes[i] = b.log.State.Index

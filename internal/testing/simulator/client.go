@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -100,7 +101,7 @@ func (n *Node) StartCall(request *auth.Request) *Call {
 		case n.Member == nil:
 			answer(nil, nil, errConnectionLost)
 		default:
-			n.Member.Submit(request, func(reply member.Reply) {
+			n.Member.Submit(context.Background(), request, func(reply member.Reply) {
 				call.Unhealed, call.UnhealedRunning = reply.Unhealed, reply.UnhealedRunning
 				answer(reply.Keys, nil, reply.Err)
 			})

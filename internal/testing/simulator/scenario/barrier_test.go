@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"math"
@@ -30,7 +31,7 @@ func (c *cluster) withholdEntries(seats seat.Set) {
 func (c *cluster) startLookup(node *simulator.Node, label string) *member.Reply {
 	var reply member.Reply
 	request := c.AuthorizeRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, Label: label, FindOnly: true})
-	node.Member.Submit(request, func(result member.Reply) { reply = result })
+	node.Member.Submit(context.Background(), request, func(result member.Reply) { reply = result })
 	node.ScheduleFlush()
 	return &reply
 }
@@ -123,7 +124,7 @@ func TestListOfKeysWaitsForEveryAcknowledgedKey(t *testing.T) {
 	var reply *member.Reply
 	startList := func() {
 		reply = nil
-		node.Member.Submit(c.AuthorizeRequest(auth.Request{Operation: auth.ListKeys}), func(result member.Reply) { reply = &result })
+		node.Member.Submit(context.Background(), c.AuthorizeRequest(auth.Request{Operation: auth.ListKeys}), func(result member.Reply) { reply = &result })
 		node.ScheduleFlush()
 	}
 	hasReply := func() bool { return reply != nil }
@@ -160,7 +161,7 @@ func TestFalseDeclareIntactHidesNoKeyOrLabel(t *testing.T) {
 	c.WaitUntil(recoveryTimeout, "4 members to sign", func() bool { return stale.Ring.IsServing() && restored.Ring.IsServing() })
 
 	var list member.Reply
-	stale.Member.Submit(c.AuthorizeRequest(auth.Request{Operation: auth.ListKeys}), func(result member.Reply) { list = result })
+	stale.Member.Submit(context.Background(), c.AuthorizeRequest(auth.Request{Operation: auth.ListKeys}), func(result member.Reply) { list = result })
 	replies := []*member.Reply{&list, c.startLookup(stale, "user"), c.startLookup(restored, "user")}
 	c.AdvanceTime(10 * time.Second)
 	for index, reply := range replies {
