@@ -53,7 +53,7 @@ type Call[Response any] struct {
 	// group. Such calls have their own budget, and that error does not count against the member.
 	NeedsOtherGroups bool
 	// IsCostly means that each member that is asked before the first response repeats steps in other groups.
-	// Until costlyFailoverDelay, the first one is then late only if it ignores its probes.
+	// One that answers its probes is then late only at costlyFailoverDelay, and at each doubling of that age.
 	IsCostly bool
 	// InitialWidth is the number of members that are asked at once before the first response. Zero selects 1.
 	InitialWidth int
@@ -119,6 +119,10 @@ type execution[Response any] struct {
 	// isExtra means that the budget has paid for the next attempt, and extra holds the seats for which it has.
 	isExtra bool
 	extra   seat.Set
+	// costlyFailoverAge is the age of a costly call at which its next attempt may start.
+	costlyFailoverAge time.Duration
+	// overloadedCount counts the Overloaded answers to a write since its last response.
+	overloadedCount int
 }
 
 // Run asks members until the call succeeds, and returns the last response.
@@ -156,7 +160,7 @@ func runAttempts[Response any](ctx context.Context, router *Router, call Call[Re
 	defer cancel()
 	e := &execution[Response]{
 		Call: call, router: router, budget: router.GetBudget(call.Group), startTime: startTime, ctx: attemptCtx, width: max(call.InitialWidth, 1),
-		results: make(chan attemptResult[Response], seat.Count), failoverTimer: time.NewTimer(failoverDelay),
+		results: make(chan attemptResult[Response], seat.Count), failoverTimer: time.NewTimer(failoverDelay), costlyFailoverAge: costlyFailoverDelay,
 	}
 	defer e.failoverTimer.Stop()
 	defer func() {
@@ -186,6 +190,9 @@ func runAttempts[Response any](ctx context.Context, router *Router, call Call[Re
 				return none, cmp.Or(ctx.Err(), err)
 			} else if isDone {
 				return result.response, nil
+			} else if result.err == nil && e.overloadedCount > 0 {
+				// The log has decided the write, so the members that refused it have its result.
+				e.overloadedCount, nextRound, roundCount = 0, nil, 1
 			}
 		case <-e.failoverTimer.C:
 			e.markLateAttempts()
@@ -194,6 +201,10 @@ func runAttempts[Response any](ctx context.Context, router *Router, call Call[Re
 			e.startRound()
 		case <-quorumCheckTime:
 		case <-attemptCtx.Done():
+			if ctx.Err() == nil {
+				// The timeout may have ended before any attempt was late. The next call can then tell an outage from overload.
+				e.probeMembers()
+			}
 			return none, cmp.Or(ctx.Err(), e.selectError())
 		case <-router.lifetime.Done():
 			return none, router.CheckOpen()
@@ -203,7 +214,7 @@ func runAttempts[Response any](ctx context.Context, router *Router, call Call[Re
 		}
 		e.startAttempts()
 		if len(e.queue) == 0 && nextRound == nil && e.needsAttempt() {
-			nextRound, roundCount = time.After(retry.ComputeBackoff(roundCount)), roundCount+1
+			nextRound, roundCount = time.After(max(retry.ComputeBackoff(roundCount), ComputeOverloadBackoff(e.overloadedCount))), roundCount+1
 		}
 	}
 }
@@ -273,7 +284,10 @@ func (e *execution[Response]) startAttempts() {
 // markLateAttempts stops counting on the attempts in flight, which makes startAttempts replace them, if the budget
 // allows it. Its probes tell a slow group from one that is down, and show the next failover a member that answers.
 func (e *execution[Response]) markLateAttempts() {
-	isEarly := e.IsCostly && e.responseCount == 0 && time.Since(e.startTime) < costlyFailoverDelay
+	isEarly := e.IsCostly && e.responseCount == 0 && time.Since(e.startTime) < e.costlyFailoverAge
+	if !isEarly {
+		e.costlyFailoverAge = 2 * time.Since(e.startTime)
+	}
 	for index := range (e.running &^ e.late).All() {
 		if isEarly && !e.ignoresProbes(index) {
 			continue
@@ -282,10 +296,14 @@ func (e *execution[Response]) markLateAttempts() {
 			e.late, e.isExtra = e.late.With(index), true
 		}
 	}
+	e.probeMembers()
+	e.failoverTimer.Reset(failoverDelay)
+}
+
+func (e *execution[Response]) probeMembers() {
 	for _, node := range e.listMembers() {
 		node.startProbe()
 	}
-	e.failoverTimer.Reset(failoverDelay)
 }
 
 // ignoresProbes reports whether a member's delay is its own, and not that of another group. A distant member owes each answer for a round trip.
@@ -346,6 +364,9 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 			return false, failure
 		} else if e.IsWrite {
 			e.queue = nil // Back off before the next attempt.
+			if failure.Code == apierror.Overloaded {
+				e.overloadedCount++
+			}
 		} else if e.isExtra = failure.Code == apierror.Overloaded && e.OnlyNode == nil &&
 			e.countFailures(failure.Code) < maxOverloadedCount && e.budget.TakeHedge(); !e.isExtra {
 			// One member may be corrupt, so the budget pays for asking another. An attempt in flight may still succeed.

@@ -39,7 +39,9 @@ func (e *execution[Response]) hasQuorum() bool {
 	for _, node := range e.listMembers() {
 		failure := e.failures[node.GetSeat()]
 		hasFailed := failure != nil && !isLoadShedding(failure) && !e.late.Has(node.GetSeat()) && (failure.Code != apierror.Unavailable || !node.isBusy())
-		if !hasFailed && (age < e.QuorumTimeout || !node.isUnresponsive(age)) {
+		// A write backs off from a busy member, which is alive until it leaves a further attempt unanswered.
+		isBusy := e.IsWrite && failure != nil && failure.Code == apierror.Overloaded && !e.running.Has(node.GetSeat())
+		if !hasFailed && (age < e.QuorumTimeout || isBusy || !node.isUnresponsive(age)) {
 			usableCount++
 			mayAgree = mayAgree || e.seatResponseCounts[node.GetSeat()] < minSeatResponseCount
 		}
