@@ -82,6 +82,10 @@ func (m *Member) finishRepair(result *repair.Result) {
 		return
 	}
 	defer result.Secrets.Erase()
+	// The log can make an old file current during its repair. The result's new update key would void the one that the next record is sealed to.
+	if !m.shareStore.IsMissing(result.Shard) {
+		return
+	}
 	m.shareStore.ReplaceShard(result.Shard, result.Secrets)
 	m.counters.RepairedShards++
 	// Each entry costs all members 3 syncs, so the shards of a long repair share one per deadline.ResendInterval.

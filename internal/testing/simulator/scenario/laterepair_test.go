@@ -9,7 +9,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // The retained log updates the old shard file while its repair runs, as in seed 7403572 on 97e22008.
@@ -39,6 +38,6 @@ func TestLateRepairLeavesACurrentShardAlone(t *testing.T) {
 		c.AdvanceTime(time.Millisecond)
 		isRepairingAgain = isRepairingAgain || restored.GetState() == member.StateRepairing
 	}
-	testenv.ExpectFailure(t, "A restored member can need a second repair", func(t require.TestingT) { require.False(t, isRepairingAgain) })
+	require.False(t, isRepairingAgain)
 	c.requireRecovery()
 }
