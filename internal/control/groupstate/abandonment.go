@@ -183,24 +183,37 @@ func (s *State) recordLoss() {
 	a.Suspended, a.DisputedShards = nil, nil
 }
 
-// cancelDelays ends suspended deletions and owner recoveries without effect.
+// cancelDelays ends suspended deletions and owner recoveries without effect. keys is sorted.
 func (s *State) cancelDelays(keys []uint64) {
 	if len(keys) > 0 {
 		s.Abandonment.Cancelled, s.Abandonment.CancelledAtMS = keys, s.TimeMS
 	}
+	for len(keys) > 0 {
+		number, _ := splitDeletionKey(keys[0])
+		count, _ := slices.BinarySearch(keys, getDeletionKey(number+1, 0))
+		s.cancelShardDelays(number, keys[:count])
+		keys = keys[count:]
+	}
+}
+
+func (s *State) cancelShardDelays(number uint32, keys []uint64) {
+	var deletions, recoveries []int
 	for _, key := range keys {
 		s.endSuspension(key)
-		number, index := splitDeletionKey(key)
-		record := s.Shards[number].Slots.Get(index)
-		isRecovery := !isPendingDeletion(record)
-		if isRecovery {
-			s.replaceRecovery(number, index, nil)
-		} else {
-			record.State, record.DeleteAtMS = keyring.KeyDisabled, 0
-			s.replaceSlot(number, index, record)
+		if _, index := splitDeletionKey(key); s.Shards[number].Slots.GetState(index) == keyring.KeyPendingDeletion {
+			deletions = append(deletions, index)
 			s.forgetDeletion(key)
+		} else {
+			recoveries = append(recoveries, index)
 		}
-		s.effects.KeyChanges = append(s.effects.KeyChanges, KeyChange{IsRecovery: isRecovery, IsCancelled: true, Keys: []keyring.Key{s.GetShardKeys(number).GetKey(index)}})
+	}
+	s.changeSlots(number, deletions, func(_ int, slot *keyring.Slot) { slot.State, slot.DeleteAtMS = keyring.KeyDisabled, 0 })
+	s.removeRecoveries(number, recoveries)
+	shardKeys := s.GetShardKeys(number)
+	for _, key := range keys {
+		_, index := splitDeletionKey(key)
+		_, isRecovery := slices.BinarySearch(recoveries, index)
+		s.effects.KeyChanges = append(s.effects.KeyChanges, KeyChange{IsRecovery: isRecovery, IsCancelled: true, Keys: []keyring.Key{shardKeys.GetKey(index)}})
 	}
 }
 

@@ -2,6 +2,7 @@ package groupstate
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -30,33 +31,30 @@ func (s *State) advanceDelayClock(earliestMS, latestMS int64) {
 
 // moveDeadlines sets the end of each pending deletion and recovery to the result of computeDeadline.
 func (s *State) moveDeadlines(computeDeadline func(deadlineMS, delayMS int64) int64) {
-	s.changePendingDelays(func(key uint64, slot *keyring.Slot) {
-		slot.DeleteAtMS = computeDeadline(slot.DeleteAtMS, s.DeletionDelays[key])
-	}, func(recovery *keyring.Recovery) {
-		recovery.RecoverAtMS = computeDeadline(recovery.RecoverAtMS, recovery.DelayMS)
-	})
+	for number, shard := range s.Shards {
+		s.changeSlots(uint32(number), shard.Slots.ListPendingDeletions(), func(index int, slot *keyring.Slot) {
+			slot.DeleteAtMS = computeDeadline(slot.DeleteAtMS, s.DeletionDelays[getDeletionKey(uint32(number), index)])
+		})
+		s.replaceRecoveries(uint32(number), slices.Collect(maps.Keys(shard.Recoveries)), func(previous *keyring.Recovery) *keyring.Recovery {
+			recovery := *previous
+			recovery.RecoverAtMS = computeDeadline(recovery.RecoverAtMS, recovery.DelayMS)
+			return &recovery
+		})
+	}
 }
 
-// changePendingDelays passes a copy of each pending deletion and recovery to its function, and publishes each shard once.
-func (s *State) changePendingDelays(changeDeletion func(key uint64, slot *keyring.Slot), changeRecovery func(*keyring.Recovery)) {
-	for number, shard := range s.Shards {
-		pending := shard.Slots.ListPendingDeletions()
-		if len(shard.Recoveries)+len(pending) == 0 {
-			continue
-		}
-		changed := make(map[int]keyring.Slot, len(pending))
-		for _, i := range pending {
-			slot := shard.Slots.Get(i)
-			changeDeletion(getDeletionKey(uint32(number), i), &slot)
-			changed[i] = slot
-		}
-		shard.Slots, shard.Recoveries = shard.Slots.Replace(changed), maps.Clone(shard.Recoveries)
-		for i, recovery := range shard.Recoveries {
-			shard.Recoveries[i] = new(*recovery)
-			changeRecovery(shard.Recoveries[i])
-		}
-		s.effects.ChangedShards = append(s.effects.ChangedShards, uint32(number))
+// changeSlots passes a copy of the records at indexes to change, and copies the shard's records once.
+func (s *State) changeSlots(number uint32, indexes []int, change func(index int, slot *keyring.Slot)) {
+	if len(indexes) == 0 {
+		return
 	}
+	shard, changed := s.Shards[number], make(map[int]keyring.Slot, len(indexes))
+	for _, index := range indexes {
+		slot := shard.Slots.Get(index)
+		change(index, &slot)
+		changed[index] = slot
+	}
+	shard.Slots, s.effects.ChangedShards = shard.Slots.Replace(changed), append(s.effects.ChangedShards, number)
 }
 
 // HasDueDelay reports whether a pending deletion or recovery ends at or before clockMS.

@@ -137,3 +137,11 @@ func (s *State) listDueDeletions(number uint32, clockMS int64) (due []int) {
 	}
 	return due
 }
+
+func (s *State) completeDeletions(number uint32, indexes []int) {
+	s.changeSlots(number, indexes, func(_ int, slot *keyring.Slot) { slot.State = keyring.KeyDeleted })
+	for _, i := range indexes {
+		s.recordDeletion(number, i)
+		s.forgetDeletion(getDeletionKey(number, i))
+	}
+}

@@ -65,13 +65,16 @@ func (s *State) listErasableSlots(number uint32) (slots []int) {
 	if shard.Slots.IsIdentical(shard.unerasableSlots) {
 		return nil
 	}
-	isInUse := func(index int) bool { return shard.Slots.Get(index).State != keyring.KeyDeleted }
+	var isDeleted, isInUse [topology.MaxShardSize]bool
 	for index := range shard.Slots.Len() {
-		if isInUse(index) {
-			continue
+		if slot, _ := shard.Bindings.LocateRecord(index); shard.Slots.GetState(index) == keyring.KeyDeleted {
+			isDeleted[slot] = true
+		} else {
+			isInUse[slot] = true
 		}
-		slot, _ := shard.Bindings.LocateRecord(index)
-		if shard.ErasureEpochs[slot] == 0 && !slices.Contains(slots, slot) && !slices.ContainsFunc(slices.Collect(s.GetShardKeys(number).ListRecords(slot)), isInUse) {
+	}
+	for slot := range isDeleted {
+		if isDeleted[slot] && !isInUse[slot] && shard.ErasureEpochs[slot] == 0 {
 			slots = append(slots, slot)
 		}
 	}
@@ -87,26 +90,36 @@ func (s *State) scheduleErasures(reports []Report) {
 		index := max(s.DeletionIndex, shard.DeletionIndex)
 		return len(slices.DeleteFunc(slices.Clone(reports), func(report Report) bool { return report.SettledIndex < index })) >= erasureReportCount
 	}
-	s.PostponedErasureCount = 0
-	for number, shard := range s.Shards {
-		deleted := s.listErasableSlots(uint32(number))
-		slots := append(deleted, shard.listUnusedSlots()...)
-		if len(slots) == 0 || !isReported(shard) || shard.ErasureHeldUntilMS > s.DelayClockMS || s.Abandonment.DisputedShards[uint32(number)] {
-			s.PostponedErasureCount += len(deleted)
-			continue
-		}
-		keyChecksum, err := sharing.SubtractKeys(shard.Curve, shard.DeriveWeights(), shard.KeyChecksum, shard.PublicKeys, slots)
-		if err != nil {
-			s.effects.Errors = append(s.effects.Errors, fmt.Errorf("erase %d slots of shard %d: %w", len(slots), number, err))
-			continue
-		}
-		epochs := map[int]uint64{}
-		maps.Copy(epochs, shard.ErasureEpochs)
-		for _, slot := range slots {
-			epochs[slot] = shard.Epoch + 1
-		}
-		shard.ErasureEpochs, shard.KeyChecksum = epochs, keyChecksum
-		shard.forgetUnusedSlots()
-		shard.Revision++
+	isPostponed := func(number uint32) bool {
+		return !isReported(s.Shards[number]) || s.Shards[number].ErasureHeldUntilMS > s.DelayClockMS || s.Abandonment.DisputedShards[number]
 	}
+	s.PostponedErasureCount = 0
+	for number := range uint32(len(s.Shards)) {
+		if isPostponed(number) {
+			s.PostponedErasureCount += len(s.listErasableSlots(number))
+		}
+	}
+	s.processShards(&s.Deferred.Erasure, func(number uint32) []int {
+		if isPostponed(number) {
+			return nil
+		}
+		return append(s.listErasableSlots(number), s.Shards[number].listUnusedSlots()...)
+	}, s.scheduleErasure)
+}
+
+func (s *State) scheduleErasure(number uint32, slots []int) {
+	shard := s.Shards[number]
+	keyChecksum, err := sharing.SubtractKeys(shard.Curve, shard.DeriveWeights(), shard.KeyChecksum, shard.PublicKeys, slots)
+	if err != nil {
+		s.effects.Errors = append(s.effects.Errors, fmt.Errorf("erase %d slots of shard %d: %w", len(slots), number, err))
+		return
+	}
+	epochs := map[int]uint64{}
+	maps.Copy(epochs, shard.ErasureEpochs)
+	for _, slot := range slots {
+		epochs[slot] = shard.Epoch + 1
+	}
+	shard.ErasureEpochs, shard.KeyChecksum = epochs, keyChecksum
+	shard.forgetUnusedSlots()
+	shard.Revision++
 }

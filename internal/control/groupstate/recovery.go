@@ -41,42 +41,72 @@ func (s *State) buildRecovery(currentOwner auth.Owner, request *auth.Request) (*
 
 // replaceRecovery removes the slot's recovery if recovery is nil.
 func (s *State) replaceRecovery(number uint32, slotIndex int, recovery *keyring.Recovery) {
-	shard := s.Shards[number]
-	if shard.Recoveries[slotIndex] == recovery {
+	if s.Shards[number].Recoveries[slotIndex] != recovery {
+		s.replaceRecoveries(number, []int{slotIndex}, func(*keyring.Recovery) *keyring.Recovery { return recovery })
+	}
+}
+
+// replaceRecoveries sets the recoveries at indexes to the results of replace, and copies the shard's map once. nil removes one.
+func (s *State) replaceRecoveries(number uint32, indexes []int, replace func(*keyring.Recovery) *keyring.Recovery) {
+	if len(indexes) == 0 {
 		return
 	}
-	recoveries := map[int]*keyring.Recovery{}
+	shard := s.Shards[number]
+	recoveries := make(map[int]*keyring.Recovery, len(shard.Recoveries)+1)
 	maps.Copy(recoveries, shard.Recoveries)
-	if delete(recoveries, slotIndex); recovery != nil {
-		recoveries[slotIndex] = recovery
+	for _, index := range indexes {
+		if recoveries[index] = replace(recoveries[index]); recoveries[index] == nil {
+			delete(recoveries, index)
+		}
 	}
 	shard.Recoveries = recoveries
 	s.effects.ChangedShards = append(s.effects.ChangedShards, number)
 }
 
-// advanceRecoveries postpones recent recoveries as postponeLateDeletions does, and completes
-// those whose delay has ended. It runs in a tick, before TickIndex advances.
-func (s *State) advanceRecoveries(earliestMS, latestMS int64) {
+func (s *State) removeRecoveries(number uint32, indexes []int) {
+	s.replaceRecoveries(number, indexes, func(*keyring.Recovery) *keyring.Recovery { return nil })
+}
+
+// listRecoveries returns, in ascending order, the indexes of the recoveries that satisfy isIncluded.
+func (shard *Shard) listRecoveries(isIncluded func(index int, recovery *keyring.Recovery) bool) (indexes []int) {
+	for index, recovery := range shard.Recoveries {
+		if isIncluded(index, recovery) {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.Sort(indexes)
+	return indexes
+}
+
+// postponeLateRecoveries is postponeLateDeletions for recoveries.
+func (s *State) postponeLateRecoveries(latestMS int64) {
 	for number, shard := range s.Shards {
-		if len(shard.Recoveries) == 0 {
-			continue
-		}
-		for _, slotIndex := range slices.Sorted(maps.Keys(shard.Recoveries)) {
-			switch recovery := *shard.Recoveries[slotIndex]; {
-			case recovery.RecentIndex != 0:
-				recovery.RecoverAtMS = max(recovery.RecoverAtMS, latestMS+recovery.DelayMS)
-				if recovery.RecentIndex <= s.TickIndex {
-					recovery.RecentIndex = 0
-				}
-				s.replaceRecovery(uint32(number), slotIndex, &recovery)
-			case recovery.RecoverAtMS <= earliestMS && !s.isSuspended(uint32(number), slotIndex):
-				slot := shard.Slots.Get(slotIndex)
-				slot.Owner, slot.SessionAnchor = recovery.Owner, s.entryAnchor
-				s.replaceSlot(uint32(number), slotIndex, slot)
-				s.replaceRecovery(uint32(number), slotIndex, nil)
-				key := s.GetShardKeys(uint32(number)).GetKey(slotIndex)
-				s.effects.KeyChanges = append(s.effects.KeyChanges, KeyChange{IsRecovery: true, Keys: []keyring.Key{key}})
+		recent := shard.listRecoveries(func(_ int, recovery *keyring.Recovery) bool { return recovery.RecentIndex != 0 })
+		s.replaceRecoveries(uint32(number), recent, func(previous *keyring.Recovery) *keyring.Recovery {
+			recovery := *previous
+			recovery.RecoverAtMS = max(recovery.RecoverAtMS, latestMS+recovery.DelayMS)
+			if recovery.RecentIndex <= s.TickIndex {
+				recovery.RecentIndex = 0
 			}
-		}
+			return &recovery
+		})
+	}
+}
+
+// listDueRecoveries omits those that postponeLateRecoveries may still move.
+func (s *State) listDueRecoveries(number uint32, clockMS int64) []int {
+	return s.Shards[number].listRecoveries(func(index int, recovery *keyring.Recovery) bool {
+		return recovery.RecentIndex == 0 && recovery.RecoverAtMS <= clockMS && !s.isSuspended(number, index)
+	})
+}
+
+func (s *State) completeRecoveries(number uint32, indexes []int) {
+	s.changeSlots(number, indexes, func(index int, slot *keyring.Slot) {
+		slot.Owner, slot.SessionAnchor = s.Shards[number].Recoveries[index].Owner, s.entryAnchor
+	})
+	s.removeRecoveries(number, indexes)
+	keys := s.GetShardKeys(number)
+	for _, index := range indexes {
+		s.effects.KeyChanges = append(s.effects.KeyChanges, KeyChange{IsRecovery: true, Keys: []keyring.Key{keys.GetKey(index)}})
 	}
 }

@@ -75,3 +75,6 @@ func (s *State) getOwnershipRules() ownership.Rules {
 
 // datesSessions: ticks add to SessionBeacons.
 func (s *State) datesSessions() bool { return s.HasLatestRules() }
+
+// boundsTickWork: a tick defers the delays and erasures beyond MaxTickKeyCount.
+func (s *State) boundsTickWork() bool { return s.HasLatestRules() }

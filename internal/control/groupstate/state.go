@@ -204,6 +204,7 @@ type State struct {
 	// LaterExpiries is indexed like RequestHistories. It holds the ranges above RequestHistory.LatestExpiryMS, in ascending order.
 	LaterExpiries  map[string][]ExpiryRange `cbor:"601,keyasint,omitempty"`
 	SessionBeacons *keyring.SessionBeacons  `cbor:"610,keyasint,omitempty"`
+	Deferred       DeferredShards           `cbor:"620,keyasint,omitzero"`
 
 	// entryAnchor belongs to the entry that is being applied.
 	entryAnchor keyring.SessionAnchor

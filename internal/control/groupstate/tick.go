@@ -7,7 +7,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -144,31 +143,13 @@ func (s *State) advanceDelays(sortedClocks []int64) {
 	if uint64(latestMS-earliestMS) <= uint64(auth.MaxLifetime.Milliseconds()) {
 		s.advanceDelayClock(earliestMS, latestMS)
 		s.postponeLateDeletions(latestMS)
-		s.advanceRecoveries(earliestMS, latestMS)
-		s.completeDeletions(earliestMS)
+		s.processShards(&s.Deferred.Recovery, func(number uint32) []int { return s.listDueRecoveries(number, earliestMS) }, s.completeRecoveries)
+		s.postponeLateRecoveries(latestMS)
+		s.processShards(&s.Deferred.Deletion, func(number uint32) []int { return s.listDueDeletions(number, earliestMS) }, s.completeDeletions)
 		if s.datesSessions() {
 			s.SessionBeacons = s.SessionBeacons.AddBeacon(s.entryAnchor, earliestMS)
 		}
-	}
-}
-
-// completeDeletions copies the records of each shard at most once.
-func (s *State) completeDeletions(earliestMS int64) {
-	for number, shard := range s.Shards {
-		due := s.listDueDeletions(uint32(number), earliestMS)
-		if len(due) == 0 {
-			continue
-		}
-		deleted := make(map[int]keyring.Slot, len(due))
-		for _, i := range due {
-			slot := shard.Slots.Get(i)
-			slot.State = keyring.KeyDeleted
-			deleted[i] = slot
-		}
-		shard.Slots, s.effects.ChangedShards = shard.Slots.Replace(deleted), append(s.effects.ChangedShards, uint32(number))
-		for _, i := range due {
-			s.recordDeletion(uint32(number), i)
-			s.forgetDeletion(getDeletionKey(uint32(number), i))
-		}
+	} else {
+		s.Deferred.Recovery, s.Deferred.Deletion = 0, 0
 	}
 }

@@ -61,7 +61,10 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		m.groupClock.ObserveTick(m.getUptime())
 		m.hasAppliedTick = true
 		m.addTick(m.authority.absences)
-		m.supervisor.ObserveTick(m.state, m.getCurrentSeats())
+		// A member whose clock is ahead skips the early ticks, which is no fault of the leader.
+		if !m.state.HasDeferredWork() {
+			m.supervisor.ObserveTick(m.state, m.getCurrentSeats())
+		}
 	}
 	m.captureSnapshotIfDue(&effects)
 	if !effects.Rejoined.Has(m.config.Seat) {

@@ -13,6 +13,8 @@ const (
 	maxApplyDelay = time.Second
 	// maxClockLead is the time by which a member's clock may exceed the group's without an outage.
 	maxClockLead = 3 * time.Second
+	// earlyTickPeriod follows a tick that has deferred work. It leaves most of the control goroutine's time to other entries.
+	earlyTickPeriod = time.Second
 )
 
 func (m *Member) sendReport(leader seat.Index, tickIndex uint64) {
@@ -59,7 +61,11 @@ func (m *Member) collectTick() []groupstate.Report {
 		l.reportRosterVersion = m.state.Roster.Version
 		l.collector.RemoveInvalidReports(m.state.CheckReport)
 	}
-	isDue := m.state.TickIndex < l.firstIndex || m.groupClock.GetTimeSinceTick(now) >= m.topology.Settings.GetTickPeriod()
+	period := m.topology.Settings.GetTickPeriod()
+	if m.state.HasDeferredWork() {
+		period = min(period, earlyTickPeriod)
+	}
+	isDue := m.state.TickIndex < l.firstIndex || m.groupClock.GetTimeSinceTick(now) >= period
 	reports, asked := l.collector.Advance(m.state.TickIndex, isDue, m.authority.getIntactPeers().With(m.config.Seat), m.getOmittedRoundTrip(), now)
 	if asked != 0 {
 		m.multicastMessage(asked, &Message{ReportRequest: new(m.state.TickIndex)})

@@ -127,6 +127,11 @@ func (s Slots) Get(index int) Slot {
 	return slot
 }
 
+// GetState returns the State of the record at index, and decodes nothing else.
+func (s Slots) GetState(index int) KeyState {
+	return KeyState(s.data[s.offsets[index]+1] &^ namespaceFlag)
+}
+
 // IsInNamespaces reports whether the record at index is in one of namespaces. It decodes nothing else, because a list may pass over millions.
 func (s Slots) IsInNamespaces(index int, namespaces map[string]bool) bool {
 	_, _, _, namespace, _ := splitSlot(s.data[s.offsets[index]:])
