@@ -19,4 +19,4 @@ The tests are in `groupstate/outcomesegment_test.go`. They compare sizes under b
 
 A tick had the same fault: it decoded every pending deletion, and copied a shard's records once per completed one. It now skips an unchanged shard without a due deletion, and copies each once (`massdeletion_test.go`).
 
-A tick still completes all due deletions at once, and moves every deadline after an outage. The core still has the keys that a recovery order or a conflict has suspended or cancelled, and one history per credential.
+[Another file](bug-one-tick-completes-all-delays.md) has the work of a tick. The core still has the keys that a recovery order or a conflict has suspended or cancelled, and one history per credential.

@@ -257,7 +257,7 @@ Of those that passed, 1,769 gave `fleet recover` and 110 restored the key of a l
 
 | seeds | cause | state |
 | --- | --- | --- |
-| 7403572, 7403917 | After a rejoin, the retained log made an old shard file current while its repair ran. The repair then replaced the update key, and a refresh was sealed to the previous one. | **Product; open** (`TestLateRepairLeavesACurrentShardAlone`). Both seeds pass if `finishRepair` discards the result for a shard that is no longer missing. That change has had no other run. |
+| 7403572, 7403917 | After a rejoin, the retained log made an old shard file current while its repair ran. The repair then replaced the update key, and a refresh was sealed to the previous one. | Product; [fixed](bug-late-repair.md). |
 | 7401401, 7402407, 7402566, 7404456 | A member lacked an entry beyond the limit, and expired. A restored peer still admitted it, and heard of its catch-up within 8 ms before the check. The refusing peer had no such evidence yet. | The check is wrong: it leaves the evidence no time to travel. Not changed. |
 | 7401020, 7402741 | One of the 4 members that must recover alone had rebooted, and a silenced member had certified one more entry. The simulated operator still reads that member, so `fleet recover` refused to give up its state. | The test is wrong: the runbook documents that refusal. Not changed. |
 
