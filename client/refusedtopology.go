@@ -8,6 +8,7 @@ import (
 // A move of the root needs no certificate, so an outdated operator directory can sign one that the nodes refuse, with any version.
 // The client gives it up if 4 members of the root that it names have one body that it does not supersede. Those never
 // adopt it, so it gets no successor. Fewer members can therefore make no client return to an earlier topology.
+// The groups that only the refused body has end with it, so a call in flight finds its group with FindGroup.
 
 // rootSurvey is guarded by adoptionMutex.
 type rootSurvey struct {

@@ -245,7 +245,7 @@ func (s *NodeStatus) mergeViews(index int, reporters []NodeStatus) {
 
 func (c *Client) fetchNodeStatus(ctx context.Context, number int, request *auth.Request) NodeStatus {
 	group, index := topology.LocateNode(number)
-	member := c.topology.Load().GetMember(number)
+	member := c.topology.Load().FindMember(number)
 	status := NodeStatus{Node: number, Group: int(group), Zone: member.Zone, Address: member.APIAddress, IsDeclaredLost: member.Lost, Leader: -1}
 	response, err := askNode(ctx, c, number, func(ctx context.Context, node *routing.Node) (*dilmunv1.GetStatusResponse, error) {
 		response, err := node.Cluster.GetStatus(ctx, &dilmunv1.GetStatusRequest{Authorization: apiwire.EncodeAuthorization(request)})

@@ -90,6 +90,8 @@ func (c *Client) replaceTopology(document []byte, onChange func(document []byte)
 			return nil
 		} else if err := checkReplacement(current, next); err != nil {
 			return apierror.New(apierror.InvalidArgument, "%v", err)
+		} else if len(next.Groups) < len(current.Groups) {
+			return apierror.New(apierror.InvalidArgument, "the topology has %d groups, expected at least %d", len(next.Groups), len(current.Groups))
 		}
 	}
 	c.storeTopology(next, onChange)
@@ -102,8 +104,6 @@ func checkReplacement(current, next *topology.Signed) error {
 	switch {
 	case next.ClusterID != current.ClusterID:
 		return fmt.Errorf("the topology is of cluster %q, expected %q", next.ClusterID, current.ClusterID)
-	case len(next.Groups) < len(current.Groups):
-		return fmt.Errorf("the topology has %d groups, expected at least %d", len(next.Groups), len(current.Groups))
 	case next.ApprovedID == current.ApprovedID && slices.ContainsFunc(next.ListFormerRevocations(current.Authority), isNew):
 		return fmt.Errorf("topology version %d has a revocation by an operator who has been replaced", next.Version)
 	}

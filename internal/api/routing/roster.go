@@ -28,7 +28,7 @@ func (r *Router) getRosterCache(group uint16) *rosterCache {
 	state := r.getGroup(group)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if order := &r.config.GetTopology().Groups[group].Recovery; order.Serial != 0 && *order != state.recovery {
+	if order := &r.config.GetTopology().FindGroup(group).Recovery; order.Serial != 0 && *order != state.recovery {
 		state.recovery, state.rosterCache = *order, nil
 	}
 	if state.rosterCache == nil {
@@ -40,7 +40,7 @@ func (r *Router) getRosterCache(group uint16) *rosterCache {
 // mergeRoster records a verified candidate, and returns the newest of it, the
 // cached roster and the topology's checkpoint.
 func (r *Router) mergeRoster(group uint16, cache *rosterCache, candidate roster.Roster) roster.Roster {
-	checkpoint, state := r.config.GetTopology().Groups[group].Checkpoint, r.getGroup(group)
+	checkpoint, state := r.config.GetTopology().FindGroup(group).Checkpoint, r.getGroup(group)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if candidate.Version > cache.roster.Version {
@@ -96,7 +96,7 @@ func (r *Router) FollowRoster(ctx context.Context, node *Node, minVersion uint64
 			}
 		}
 		signed := r.config.GetTopology()
-		next, err := known.FollowChain(roster.Scope{ClusterID: signed.ClusterID, Group: group}, links, signed.Groups[group].KeyRecoveries...)
+		next, err := known.FollowChain(roster.Scope{ClusterID: signed.ClusterID, Group: group}, links, signed.FindGroup(group).KeyRecoveries...)
 		if err != nil && !r.replaceAbandonedRoster(ctx, group, known) {
 			return roster.Roster{}, fmt.Errorf("invalid roster chain: %w", err)
 		}

@@ -111,7 +111,7 @@ func (r *Router) GetBudget(group uint16) *retry.Budget { return &r.getGroup(grou
 
 // GetNode returns the node with the given number, which must be in the topology.
 func (r *Router) GetNode(number int) *Node {
-	return r.GetNodeAt(number, r.config.GetTopology().GetMember(number).APIAddress)
+	return r.GetNodeAt(number, r.config.GetTopology().FindMember(number).APIAddress)
 }
 
 // GetNodeAt returns the node with the given number at the given address.

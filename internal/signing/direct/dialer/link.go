@@ -65,7 +65,7 @@ type link struct {
 	awaitsAnswer atomic.Bool
 }
 
-func (l *link) getAddress() string { return l.pool.config.GetTopology().GetMember(l.node).APIAddress }
+func (l *link) getAddress() string { return l.pool.config.GetTopology().FindMember(l.node).APIAddress }
 
 // maintainConnection runs until the pool is closed. A connection stays in use until its successor is ready.
 func (l *link) maintainConnection() {
