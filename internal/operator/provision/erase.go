@@ -175,12 +175,13 @@ func (h Host) retireNode(manifest *Manifest, request Request, hasFormerNode bool
 		shardCount, isHeld = h.CountHeldShards(number)
 	}
 	archiveName, successorArchiveName := "", fmt.Sprintf("%s%x", ArchivePrefix, request.MemberKey[:4])
-	if keepsDisks || !isHeld {
+	archive, directory := filepath.Join(keystoreDirectories[0], successorArchiveName), keystoreDirectories[len(keystoreDirectories)-1]
+	former := node.LocateFormerMachine(keystoreDirectories[0], cmp.Or(dataDirectory, h.GetDataDirectory(number)), manifest.ClusterID, number)
+	// An interrupted run may have made the archive, and moved only a part of the data.
+	if keepsDisks || !isHeld || hasFile(archive) || former.MayHaveOtherShares(shardCount) {
 		archiveName = successorArchiveName
 		err = h.archiveNode(number, archiveName, keystoreDirectories)
 	}
-	// An interrupted run may have made the archive.
-	archive, directory := filepath.Join(keystoreDirectories[0], successorArchiveName), keystoreDirectories[len(keystoreDirectories)-1]
 	if err == nil && hasFile(filepath.Join(directory, successorArchiveName)) {
 		err = nodestore.MarkErasable(directory, archive)
 	}
@@ -191,8 +192,8 @@ func (h Host) retireNode(manifest *Manifest, request Request, hasFormerNode bool
 		err = clearConfiguredStores(dataDirectory, node.ListStoreNames(dataDirectory, manifest.ClusterID, number), archiveName)
 	}
 	if err == nil && isHeld && shardCount > 0 {
-		dataArchive := filepath.Join(cmp.Or(dataDirectory, h.GetDataDirectory(number)), successorArchiveName)
-		_, err = node.LocateFormerMachine(archive, dataArchive, manifest.ClusterID, number).EraseHeldShares(shardCount)
+		former.KeystoreDirectory, former.DataDirectory = archive, filepath.Join(former.DataDirectory, successorArchiveName)
+		_, err = former.EraseHeldShares(shardCount)
 	}
 	return err
 }

@@ -105,18 +105,43 @@ func (m FormerMachine) hasOtherShares(keys keystore.Keystore, shardCount int) (_
 			return hasArchives, err
 		}
 	}
+	return m.hasSealingKey(keys, shardCount, func(shards *shardstore.Store, shard uint32) bool { return shards.HasNoShares(shard) })
+}
+
+// hasSealingKey reports whether a shard from firstShard on has a sealing key, and either the shard files are missing or isExempt is false.
+func (m FormerMachine) hasSealingKey(keys keystore.Keystore, firstShard int, isExempt func(*shardstore.Store, uint32) bool) (_ bool, err error) {
 	var shards *shardstore.Store
-	if shardstore.HasIdentity(vfs.OS{}, directory, m.Identity) {
+	if directory := filepath.Join(m.DataDirectory, ShardDirectoryName); shardstore.HasIdentity(vfs.OS{}, directory, m.Identity) {
 		if shards, err = shardstore.Open(vfs.OS{}, directory, keys, m.Identity); err != nil {
 			return false, err
 		}
 	}
-	for shard := uint32(shardCount); shard < keystore.MaxShardCount; shard++ {
-		if keys.CountUsedSlots(shard) > 0 && (shards == nil || !shards.HasNoShares(shard)) {
+	for shard := uint32(firstShard); shard < keystore.MaxShardCount; shard++ {
+		if keys.CountUsedSlots(shard) > 0 && (shards == nil || !isExempt(shards, shard)) {
 			return true, nil
 		}
 	}
 	return false, nil
+}
+
+// MayHaveOtherShares reports whether the keystore may open shares that are in none of the group's shardCount shards, which is 0 if it is unknown.
+// It needs no RescueDirectory: a shard's archive precedes its next sealing key, so a directory with a file for every key has had every archive.
+func (m FormerMachine) MayHaveOtherShares(shardCount int) bool {
+	if !hasKeystore(m.KeystoreDirectory) {
+		return false
+	}
+	keys, err := keystore.Open(vfs.OS{}, m.KeystoreDirectory, keystore.Options{AllowCopyOnWrite: true})
+	if err != nil {
+		// The erasure refuses a locked keystore too.
+		return !isKeystoreLost(err) && !errors.Is(err, vfs.ErrLocked)
+	}
+	defer keys.Close()
+	hasArchives, archiveErr := shardstore.HasArchiveFiles(vfs.OS{}, filepath.Join(m.DataDirectory, ShardDirectoryName))
+	hasOtherKey, err := m.hasSealingKey(keys, 0, func(shards *shardstore.Store, shard uint32) bool {
+		epoch, isReadable := shards.LoadEpoch(shard)
+		return isReadable && (epoch == 0 || shardCount == 0 || int(shard) < shardCount)
+	})
+	return hasArchives || hasOtherKey || errors.Join(archiveErr, err) != nil
 }
 
 // EraseFormerKeystores applies EraseHeldShares to the archives in the keystore directory, and to the rescue copies of other keystores.

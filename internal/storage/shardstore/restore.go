@@ -64,13 +64,21 @@ func (s *Store) ListEpochs() map[uint32]uint64 {
 }
 
 // HasNoShares reports whether the file of shard opens, and has only the update key of an unfinished key generation.
-func (s *Store) HasNoShares(shard uint32) (isEmpty bool) {
+func (s *Store) HasNoShares(shard uint32) bool {
+	epoch, isReadable := s.LoadEpoch(shard)
+	return isReadable && epoch == 0
+}
+
+// LoadEpoch returns the epoch in the file of shard, if a stored key opens that.
+func (s *Store) LoadEpoch(shard uint32) (epoch uint64, isReadable bool) {
 	erase.Call(func() {
 		content, err := s.Load(shard)
-		isEmpty = err == nil && content.Epoch == 0
+		if isReadable = err == nil; isReadable {
+			epoch = content.Epoch
+		}
 		content.Erase()
 	})
-	return isEmpty
+	return epoch, isReadable
 }
 
 // HasArchives reports whether an archive is in memory.
