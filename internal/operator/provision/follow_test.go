@@ -102,6 +102,8 @@ func TestFirstVersionEndsAStoredConflict(t *testing.T) {
 			})
 			other := signAsRelease(t, operator, signAsRelease(t, operator, base, changeSettings), func(next *topology.Topology) {
 				next.RemoveCredentials("revoked")
+				// The key of "added" is valid here too, so these two versions have not revoked it.
+				next.Credentials = append(next.Credentials, topology.Credential{ID: "same-key", AddedVersion: next.Version})
 				next.GetMember(8).Replacement, next.GetMember(9).ReadmitSerial = topology.Replacement{Serial: 1, MemberKey: roster.Key{1}}, 1
 				next.Groups[1].KeyRecoveries = []roster.KeyRecovery{{TimeMS: 1}}
 			})

@@ -64,6 +64,6 @@ func TestTopologyRecordsOnlyTheLastRevokedKeys(t *testing.T) {
 		}
 		return nil
 	})
-	require.Equal(t, entryCounts[31], entryCounts[39])
+	require.Equal(t, entryCounts[32], entryCounts[39])
 	require.Equal(t, []string{"own"}, operator.Topology.ListRevokedBy(conflicting))
 }
