@@ -30,6 +30,16 @@ A move raises all entries to its own version.
 | Record only `added_version` | The random test failed: after a move, the shared version can exceed it. |
 
 **Cost.** Up to 1.1 KB. After a move, a later one revokes a key that a third side has restored meanwhile, and prints that.
-A body of 82e9f125 has no entries, and others lose them after 32 later revocations; then approvers have only the warning. That is a [known issue](../docs/known-issues.md).
 
 **Tests.** `provision/randommerge_test.go` and `provision/revokedkey_test.go` failed before. The random test passed 6,000 seeds once, and runs 200.
+
+## The revocation had no entry
+
+A body of 82e9f125 has no entries, and others lose them after 32 later revocations. A new test also showed that a forked root's shared version can exceed the entry.
+
+**Fix.** A body records the highest version among the entries that it lacks, and a move passes that on. A credential whose key the other side lacks is in doubt if that version is above the shared one, or if two versions since then are unrecorded.
+Beside an inexact history every version counts. The move refuses and names those credentials. With `--discard-conflicts` it revokes them, so no path keeps one.
+
+**Cost.** Such a move stops the applications whose credentials only its side has, until they are added again. That includes unrelated ones: nothing tells them apart.
+
+**Tests.** All four in `provision/unlistedkey_test.go` failed before.

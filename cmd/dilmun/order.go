@@ -170,7 +170,7 @@ type rootFlag struct {
 }
 
 type discardFlag struct {
-	DiscardConflicts bool `help:"Move the root although that drops a group, or the retirement of a CA, that only a conflicting topology has."`
+	DiscardConflicts bool `help:"Move the root although that drops a group, or the retirement of a CA, that only a conflicting topology has, or revokes a credential in doubt."`
 }
 
 // applyRootFlag warns of each group whose version the move cannot know.

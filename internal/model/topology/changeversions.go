@@ -62,6 +62,7 @@ func (t *Topology) MergeBodies(base *Signed, conflictingBodies []*Signed) {
 	own := t.Clone()
 	for _, conflicting := range conflictingBodies {
 		t.KeepChangesOf(base, conflicting)
+		t.RemoveCredentials(base.ListPossiblyRevokedBy(conflicting)...)
 	}
 	// Of two bodies of one side, the later one decides.
 	for _, conflicting := range slices.SortedFunc(slices.Values(conflictingBodies), func(a, b *Signed) int { return cmp.Compare(a.ApprovedID.Version, b.ApprovedID.Version) }) {
@@ -92,6 +93,9 @@ func (t *Topology) MergeBodies(base *Signed, conflictingBodies []*Signed) {
 		for _, side := range []*Signed{base, conflicting} {
 			for name := range side.findRevokedKeys(0) {
 				t.ChangeVersions[name] = t.Version
+			}
+			if side.mayLackRevokedKeys(firstVersion) {
+				t.ChangeVersions[droppedEntryKey] = t.Version
 			}
 		}
 	}

@@ -14,9 +14,13 @@ import (
 // So ChangeVersions has an entry per revoked key, with the version that added or last kept its credential. A side that lacks that version has not seen the revocation.
 
 const (
+	// firstVersion is shared by all bodies, and revokes nothing.
+	firstVersion     = 1
 	revokedKeyPrefix = "revoked_"
 	// maxRevokedKeyCount bounds those entries. Only credentials since two sides have parted matter, so the latest stay.
 	maxRevokedKeyCount = 32
+	// droppedEntryKey is the key in ChangeVersions of the highest version among the entries that the body lacks.
+	droppedEntryKey = "unlisted_revocation"
 )
 
 func formatRevokedKey(key roster.Key) string { return revokedKeyPrefix + hex.EncodeToString(key[:8]) }
@@ -32,8 +36,38 @@ func (t *Topology) recordRevokedKeys(credentials []Credential) {
 		return cmp.Or(cmp.Compare(t.ChangeVersions[b], t.ChangeVersions[a]), cmp.Compare(a, b))
 	})
 	for _, name := range names[min(len(names), maxRevokedKeyCount):] {
+		t.ChangeVersions[droppedEntryKey] = max(t.ChangeVersions[droppedEntryKey], t.ChangeVersions[name])
 		delete(t.ChangeVersions, name)
 	}
+}
+
+// mayLackRevokedKeys reports whether findRevokedKeys may omit a key, because its entry was dropped or release 82e9f125 has made none.
+func (s *Signed) mayLackRevokedKeys(sharedVersion uint64) bool {
+	lastUnrecordedVersion := s.ChangeVersions[unrecordedKey]
+	if s.ChangeVersions == nil {
+		lastUnrecordedVersion = s.ApprovedID.Version
+	}
+	// One version adds the credential, and another removes it.
+	return lastUnrecordedVersion >= sharedVersion+2 || s.ChangeVersions[droppedEntryKey] > sharedVersion
+}
+
+// ListPossiblyRevokedBy returns the IDs of the credentials of s, beyond those of ListRevokedBy, whose keys conflicting lacks and may have revoked.
+func (s *Signed) ListPossiblyRevokedBy(conflicting *Signed) (ids []string) {
+	sharedVersion := s.findSharedVersion(conflicting)
+	if s.mayOverstateSharedVersion(conflicting) || conflicting.mayOverstateSharedVersion(s) {
+		sharedVersion = firstVersion
+	}
+	revokedIDs, revokedKeys, validKeys := s.ListRevokedBy(conflicting), conflicting.findRevokedKeys(sharedVersion), map[roster.Key]bool{}
+	for _, credential := range conflicting.Credentials {
+		validKeys[credential.PublicKey] = true
+	}
+	for _, credential := range s.Credentials {
+		mayBeRevoked := conflicting.mayLackRevokedKeys(sharedVersion) || revokedKeys[formatRevokedKey(credential.PublicKey)]
+		if mayBeRevoked && !validKeys[credential.PublicKey] && !slices.Contains(revokedIDs, credential.ID) {
+			ids = append(ids, credential.ID)
+		}
+	}
+	return ids
 }
 
 // findRevokedKeys returns the entries of s for credentials that were added or kept after sharedVersion, with those of single operators' revocations.

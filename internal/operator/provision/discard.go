@@ -11,7 +11,7 @@ import (
 
 // This file names what a move of the root discards of the conflicting bodies.
 
-// checkDiscardedChanges returns an error if next, a move of the root, drops a group or may undo a CA's retirement, unless DiscardsConflicts is set.
+// checkDiscardedChanges returns an error if next, a move of the root, drops a group, revokes a credential in doubt or may undo a CA's retirement, unless DiscardsConflicts is set.
 func (o *Operator) checkDiscardedChanges(next *topology.Topology) error {
 	var causes []string
 	for _, conflicting := range o.ListConflictingBodies() {
@@ -20,6 +20,9 @@ func (o *Operator) checkDiscardedChanges(next *topology.Topology) error {
 				causes = append(causes, fmt.Sprintf("It drops the machines that a conflicting topology has enrolled as group %d, such as %s, and their keys stop signing. "+
 					"Only one group can keep that number, so move the funds of the other's keys first.", group, other.Members[0].PeerAddress))
 			}
+		}
+		if ids := o.Topology.ListPossiblyRevokedBy(conflicting); len(ids) > 0 {
+			causes = append(causes, fmt.Sprintf("It revokes the credentials %q, because a conflicting topology may have revoked their keys without a record. Add those that you need again after the move.", ids))
 		}
 		// Only a retirement removes the oldest CA, which is the last.
 		trusted := splitCertificates(o.Manifest.CACertificate)

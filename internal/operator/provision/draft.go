@@ -84,6 +84,11 @@ func (o *Operator) linkDraft(base *topology.Signed, next *topology.Topology) err
 		if root == nil {
 			return o.newUnloggedBodyError(base)
 		}
+		for _, conflicting := range o.Survey.ConflictingBodies {
+			if ids := base.ListPossiblyRevokedBy(conflicting); len(ids) > 0 {
+				return fmt.Errorf("a conflicting topology may have revoked the keys of the credentials %q; run `dilmun fleet move-root 0`", ids)
+			}
+		}
 		o.supersedeBodies(base, next, 0, o.Survey.ConflictingBodies)
 		next.Parent = root.ApprovedID
 	}
