@@ -14,6 +14,21 @@ A key ID contains its group's number, so no move can keep both groups. Nodes do 
 
 **Cost.** A move is also refused if both sides have retired a CA. **Tests.** `TestMoveOfTheRootDropsAnotherEnrollmentOnlyOnRequest`, `TestMoveOfTheRootTrustsARetiredCAOnlyOnRequest`.
 
+## Two roots enrolled groups under one number
+
+Key IDs contain the number, so no merge can keep both. The cause is that a moved root enrolled while the former one still could.
+
+**Fix.** A root other than group 0 enrolls only if 4 members of group 0 have logged its term. That log has one term at a time. `fleet submit` checks it again.
+
+| rejected option | why |
+| --- | --- |
+| Every group must have the term | One stopped or unstarted group would block growth, although the root has never moved. |
+| A majority of the groups | The two sides count different groups once one has enrolled. |
+| Disjoint numbers per term | Node numbers and routes need consecutive groups. |
+
+**Cost.** While group 0 is down, growth needs `--force`. Two enrollments still arise with that, from 82e9f125, or if another directory moves the root within the seconds between the check and the certificate.
+The move then refuses as above, and both groups keep signing. **Test.** Two cases of `TestMovedRootEnrollsNoGroupUntilGroup0HasLeftTheFormerTerm` failed before.
+
 ## A handover dropped the recovery of a group without a quorum
 
 **Cause.** `fleet set-operators` waited only for groups that have a quorum, so that none delays the replacement of a stolen key.
@@ -54,7 +69,6 @@ The move still prints and discards a value that both sides have changed, a CA, a
 
 Each has a [known issue](../docs/known-issues.md).
 
-- **Two groups under one number.** Key IDs contain the number, so only one can stay.
 - **An order that no answering node has at a handover.** Former operators can still sign. A node that returns with their order is therefore indistinguishable from one that got it from a thief after the handover, and no clock or fewer than 4 members can date it.
   The new operators cannot name an order that they have not seen. Waiting for every node would let one dead machine keep a stolen key valid.
 - **Simultaneous declarations.** Each must hold without a quorum, so two directories on both sides of a partition each get a confirmation for 2 members. Afterwards either all 4 are refused, or a machine that was confirmed as refused is admitted again.

@@ -128,6 +128,7 @@ func (c *fleetAddGroupsCommand) Run(session *operatorSession) error {
 
 type fleetEnrollCommand struct {
 	Requests []string `arg:"" type:"path" help:"Request files, or directories that contain them at any depth."`
+	Force    bool     `help:"Enroll although group 0 has not logged the last move of the root."`
 }
 
 func (c *fleetEnrollCommand) Run(ctx context.Context, app *application) error {
@@ -140,6 +141,7 @@ func (c *fleetEnrollCommand) Run(ctx context.Context, app *application) error {
 		return err
 	}
 	previousCount := session.GetEnrolledCount()
+	session.Confirmation.IsForced = c.Force
 	if err := session.EnrollNodes(requests); err != nil {
 		return err
 	}

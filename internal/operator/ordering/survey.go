@@ -378,6 +378,13 @@ func (s *Survey) HasLostEveryGroupKey() bool {
 	return true
 }
 
+// HasLoggedTerm reports whether the log of group has a body of the term of Topology.
+func (s *Survey) HasLoggedTerm(group int) bool {
+	return s.isConfirmed(group, func(receipt *topology.Receipt) bool {
+		return receipt.Term == s.Topology.Root.Term && receipt.LoggedID == receipt.ApprovedID
+	})
+}
+
 // ListSilentGroups returns the groups of which fewer than 4 members answer.
 func (s *Survey) ListSilentGroups() (groups []int) {
 	for group := range s.Topology.Groups {

@@ -207,7 +207,10 @@ func (o *Operator) SubmitApprovals(paths []string, checkOrder func(*topology.Rev
 		return nil, errors.New("the fleet or its manifest has changed since the proposal; repeat the order's command, and have the new proposal approved")
 	}
 	o.Confirmation = pending.Confirmation
-	if err := checkOrder(review); err != nil {
+	if err = checkOrder(review); err == nil && signed != nil && o.Topology != nil && !review.IsRootMove() && len(signed.Groups) > len(o.Topology.Groups) {
+		err = o.checkGroupNumbers()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("the order is not submitted, because the fleet has changed since the proposal: %w", err)
 	}
 	if o.Manifest = pending.Manifest; len(orders) > 0 {

@@ -114,7 +114,7 @@ func (o *Operator) EnrollNodes(requests []Request) error {
 	if o.Topology != nil {
 		return o.updateTopology(func(t *topology.Topology) error {
 			o.Manifest.extendTopology(t, o.Topology.Authority)
-			return nil
+			return o.checkGroupNumbers()
 		})
 	}
 	first, err := o.draftFirstTopology()
@@ -124,6 +124,16 @@ func (o *Operator) EnrollNodes(requests []Request) error {
 	o.Manifest.extendTopology(first, o.Manifest.InitialOperators.ComputeFirstAuthority())
 	first.StartTerm(0)
 	return o.signTopology(nil, first)
+}
+
+// checkGroupNumbers returns an error if another root may give the next group numbers to other machines. Key IDs contain those, so no move could keep both groups.
+// The log of group 0 has one term at a time, so only that term's root enrolls. If that root is group 0, its certificate shows the same.
+func (o *Operator) checkGroupNumbers() error {
+	if o.Survey == nil || o.Topology.Root.Group == 0 || o.Confirmation.IsForced || o.Survey.HasLoggedTerm(0) {
+		return nil
+	}
+	return fmt.Errorf("no group is enrolled, because group 0 lacks %d members that have logged the move of the root to group %d, and another root may use the same group numbers\n"+
+		"Restore group 0 and run `dilmun fleet push`. If it cannot return, and no other operator directory is in use, add --force", seat.Threshold, o.Topology.Root.Group)
 }
 
 // getEnrolledKey returns the member key of a node's request. If another copy of the directory has enrolled the node, that is the key of its group's first roster.

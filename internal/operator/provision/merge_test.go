@@ -7,7 +7,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func appendCredential(id string, key byte) func(*Operator) error {
@@ -82,11 +81,4 @@ func TestMergeRevivesNoCredentialOfAnEarlierConflictingBody(t *testing.T) {
 	next := operator.Topology.DraftSuccessor()
 	operator.supersedeBodies(operator.Topology, next, 0, []*topology.Signed{earlier, later})
 	require.Nil(t, next.FindCredential("other"))
-}
-
-func TestSecondMoveOfTheRootKeepsBothEnrollments(t *testing.T) {
-	operator, _ := splitRoots(t, func(o *Operator) error { return o.updateTopology(appendGroup(2)) }, func(o *Operator) error { return o.updateTopology(appendGroup(3)) })
-	operator.DiscardsConflicts = true
-	require.NoError(t, operator.MoveRoot(0))
-	testenv.ExpectFailure(t, "A second move of the root drops one of two groups with one number", func(t require.TestingT) { require.Len(t, operator.Topology.Groups, 4) })
 }
