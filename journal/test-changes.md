@@ -977,3 +977,5 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 98c545e8, cd9e04f4, c9f3f425 | Each reverts a change that no release had, and removes or restores its tests in the same commit. | The tests that they remove came with the reverted code. A second model checked the first and the last; the author of cd9e04f4 had written none of its tests. |
 | f64ad0ab, b528893a, 17c1b1bd | Tests that were less than an hour old follow their code in the same commit: the debt of background work, the model of random moves of the root, and the beacons in replies. | The first allows 0.4 ms where it was exact, since a step no longer counts as a stall. The second runs 200 seeds instead of 60. A second model read the changes. |
 | 6f5b5b1a, 2822facd | The expected failure for a second fork became a plain test, and the timing test has one more subject. | Stricter. A second model checked it. |
+| "Change two tests of conflicting topologies" | `TestTopologyRecordsOnlyTheLastRevokedKeys` compares the count of entries from the 33rd revocation. In `TestFirstVersionEndsAStoredConflict` both sides have the added key. | The first dropped entry adds one marker. The second keeps its assertions, and `TestFirstVersionRevivesNoKeyOfAStoredConflict` has the former input, which is [now refused](bug-root-move-revives-a-revoked-key.md#the-revocation-had-no-entry). |
+| "Enroll groups from a moved root", "Let a client discard a refused topology" | The expected failure `TestSecondMoveOfTheRootKeepsBothEnrollments` is replaced by a test of the refused enrollment. The client's test polls until the topology changes, and its second group holds the refused document. | No merge can keep both groups, and the refusal of the move keeps its test. The client's test also makes calls during and after the change. |
