@@ -8,6 +8,10 @@ A model found three ways by reading. One is fixed.
 | A member claims ever higher Raft terms. | **Open** (`TestCorruptMemberCannotHaltRefreshWithHigherTerms`). `refresh_overdue` now names the leader, and `declare-lost` excludes it without the log. |
 | A member reports a conflicting certificate while only 4 others vote. | **Open** (`TestCorruptMemberCannotHaltRefreshWithAFalseConflict`). The status names it. |
 
+**The remedy was defective.** A later model's review found that `declare-lost` refused any running node, and a corrupt member runs. It now accepts one that 4 current members
+outside the order blame (`TestRunningNodeIsDeclaredLostOnlyIfFourCurrentMembersBlameIt`, on statuses and not on processes). In the simulator, all 4 honest members name a false conflict within 30 s.
+Higher terms raise no alert before `refresh_overdue`, so until then the member must be stopped or replaced.
+
 **Cost.** A member that loses one shard twice within 10 s registers the second repair later.
 
 **Not built.** Terms that need a proof, with a fixed rotation of leaders, would be a new consensus protocol. A local ban lets a corrupt follower have honest leaders banned.

@@ -59,7 +59,13 @@ func TestStoppedFleetStartsAndRenewsItsExpiredCertificates(t *testing.T) {
 		require.NoError(t, os.WriteFile(config.TLS.CertificateFile, []byte(operator.Manifest.Nodes[number].Certificate), 0o600))
 	}
 	f.requireFailure("Start those nodes", "fleet renew")
-	f.startNodes(installations[:4])
+	f.startNodes(installations[:3])
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		_, err := f.tryCommand("fleet renew --without-quorum")
+		assert.ErrorContains(collect, err, "except [3 4 5 6]")
+	}, waitTimeout, pollInterval)
+	f.requireFailure("except [0 1 2 3 4 5 6]", "fleet renew")
+	f.startNodes(installations[3:4])
 	f.retryCommand("fleet renew")
 	for machine := range installations {
 		f.installHost(machine)

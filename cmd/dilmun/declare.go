@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -77,23 +78,50 @@ func (s *operatorSession) waitForStatus(ctx context.Context, check func(*client.
 	})
 }
 
+// isBlamedBy reports whether an alert of reporter names node as the leader of a halt, or as the source of a conflict.
+func isBlamedBy(reporter client.NodeStatus, node int) bool {
+	_, index := topology.LocateNode(node)
+	return slices.ContainsFunc(reporter.Alerts, func(alert client.Alert) bool {
+		name := member.AlertName(alert.Name)
+		return name == member.AlertLogConflict && reporter.Recovery.Unmerged.Has(index) ||
+			(name == member.AlertRefreshOverdue || name == member.AlertLogHalted) && reporter.Leader == node
+	})
+}
+
+// isExcludable reports whether 4 current members blame node, and are not among the nodes of the order.
+// One of them is honest, and they hold every share, so the group can do without a machine that its operators cannot stop.
+func isExcludable(fleet *client.FleetStatus, node int, nodes []int) bool {
+	blameCount := 0
+	for _, peer := range selectGroup(fleet.Nodes, node) {
+		if peer.Err == nil && peer.State == client.NodeCurrent && !slices.Contains(nodes, peer.Node) && isBlamedBy(peer, node) {
+			blameCount++
+		}
+	}
+	return blameCount >= seat.Threshold
+}
+
 // checkStopped returns an error if a group may still count on one of nodes.
 func (s *operatorSession) checkStopped(ctx context.Context, nodes []int) error {
 	if len(nodes) == 0 {
 		return nil
 	}
-	return s.waitForStatus(ctx, func(fleet *client.FleetStatus) error {
-		for _, node := range nodes {
-			cause := checkPeerViews(fleet, node)
-			if node < len(fleet.Nodes) && !slices.Contains(refusableStates, fleet.Nodes[node].State) {
-				cause = fmt.Errorf("its state is %s", fleet.Nodes[node].State)
-			}
-			if cause != nil {
-				return fmt.Errorf("node %d is running, so it is not declared lost; stop it, or use `dilmun node replace %[1]d`: %w", node, cause)
-			}
+	return s.waitForStatus(ctx, func(fleet *client.FleetStatus) error { return checkDispensable(fleet, nodes) })
+}
+
+func checkDispensable(fleet *client.FleetStatus, nodes []int) error {
+	for _, node := range nodes {
+		if node >= len(fleet.Nodes) || isExcludable(fleet, node, nodes) {
+			continue
 		}
-		return nil
-	})
+		cause := checkPeerViews(fleet, node)
+		if !slices.Contains(refusableStates, fleet.Nodes[node].State) {
+			cause = fmt.Errorf("its state is %s", fleet.Nodes[node].State)
+		}
+		if cause != nil {
+			return fmt.Errorf("node %d is running, so it is not declared lost; stop it, or use `dilmun node replace %[1]d`: %w", node, cause)
+		}
+	}
+	return nil
 }
 
 // nodeStart is one start of a node, written as NODE:BOOT_ID.

@@ -202,10 +202,12 @@ func (c *fleetConfigureCommand) Run(ctx context.Context, session *operatorSessio
 }
 
 type fleetRenewCommand struct {
-	Validity time.Duration `default:"${default_validity}" help:"The lifetime of the new certificates."`
+	Validity      time.Duration `default:"${default_validity}" help:"The lifetime of the new certificates."`
+	WithoutQuorum bool          `help:"Also certify the answering nodes of a group in which fewer than 4 answer. A restored directory can then certify a replaced machine."`
 }
 
 func (c *fleetRenewCommand) Run(session *operatorSession) error {
+	session.Survey.TrustsOwnAnswers = c.WithoutQuorum
 	if err := session.RenewCertificates(c.Validity); err != nil {
 		return err
 	}

@@ -52,6 +52,9 @@ type Survey struct {
 	RootTopology *topology.Signed
 	// Receipts is indexed by node.
 	Receipts []client.TopologyReceipt
+	// TrustsOwnAnswers makes KnowsMachine accept a node's own answer, although a replaced machine can still give one.
+	// The survivors of a group without a quorum need valid certificates to take any order.
+	TrustsOwnAnswers bool
 
 	// unverifiedNodes lists the members of silent groups that have sent a document to mergeUnverifiedDocuments.
 	unverifiedNodes []int
@@ -103,14 +106,13 @@ func (s *Survey) mergeUnverifiedDocuments(ctx context.Context) {
 }
 
 // KnowsMachine reports whether the survey would show a replacement of node: 4 members of its group have sent their topology.
-// The node's own answer suffices too, because the survivors of a group without a quorum need valid certificates to take any order.
 func (s *Survey) KnowsMachine(node int) bool {
 	group, index := topology.LocateNode(node)
 	answered := seat.Full.Filter(func(i seat.Index) bool {
 		member := topology.GetNodeNumber(group, i)
 		return member < len(s.Receipts) && s.Receipts[member].Err == nil || slices.Contains(s.unverifiedNodes, member)
 	})
-	return answered.Has(index) || answered.GetSize() >= seat.Threshold
+	return s.TrustsOwnAnswers && answered.Has(index) || answered.GetSize() >= seat.Threshold
 }
 
 // completeSurvey downloads each document that a receipt names, unless own has all of it.

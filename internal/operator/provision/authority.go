@@ -86,8 +86,9 @@ func (o *Operator) RenewCertificates(validity time.Duration) error {
 	if err := o.saveFiles(); err != nil || len(omittedNodes) == 0 {
 		return err
 	}
-	return fmt.Errorf("%s has a new certificate for every node except %v, which may have been replaced: neither they nor %d members of their groups answer\n"+
-		"Start those nodes, which run with an expired certificate, and repeat the command", manifestName, omittedNodes, seat.Threshold)
+	return fmt.Errorf("%s has a new certificate for every node except %v, which may have been replaced: fewer than %d members of their groups answer\n"+
+		"Start those nodes, which run with an expired certificate, and repeat the command. If they cannot start, and this directory has every replacement, "+
+		"add --without-quorum to certify the ones that answer", manifestName, omittedNodes, seat.Threshold)
 }
 
 // ReplaceAuthority makes a CA, orders that it is trusted beside the present ones,

@@ -1,14 +1,18 @@
 package provision
 
 import (
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 )
@@ -222,6 +226,26 @@ func TestOfflineBackupCertifiesNoReplacedMachine(t *testing.T) {
 	backup.NextRootGroup = new(uint16(0))
 	require.NoError(t, backup.ReplaceAuthority())
 	require.Equal(t, certificate, loadSavedManifest(t, backup).Nodes[3].Certificate)
+}
+
+// The replaced machine never got the order, and still runs at its address.
+func TestBackupCertifiesNoReplacedMachineOnItsOwnAnswer(t *testing.T) {
+	operator, _ := createEnrolledCluster(t)
+	backup := openBackup(t, operator)
+	replaceWithNewMachine(t, operator, 3, roster.Roster{})
+	confirmReplacements(t, operator)
+	receipts := slices.Repeat([]client.TopologyReceipt{{Err: io.EOF}}, seat.Count)
+	receipts[3].Err = nil
+	survey, err := ordering.NewSurvey(backup.Topology, receipts, nil)
+	require.NoError(t, err)
+	require.NoError(t, backup.FollowSurvey(survey))
+	certificate := backup.Manifest.Nodes[3].Certificate
+	require.ErrorContains(t, backup.RenewCertificates(time.Hour), "except [0 1 2 3 4 5 6]")
+	require.Equal(t, certificate, loadSavedManifest(t, backup).Nodes[3].Certificate)
+
+	backup.Survey.TrustsOwnAnswers = true
+	require.ErrorContains(t, backup.RenewCertificates(time.Hour), "except [0 1 2 4 5 6]")
+	require.NotEqual(t, certificate, loadSavedManifest(t, backup).Nodes[3].Certificate)
 }
 
 // Another directory replaces node 2, whose former machine shares a host with the other nodes.
