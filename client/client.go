@@ -85,20 +85,20 @@ type Client struct {
 
 // session is the state that a Client shares with the results of WithNode.
 type session struct {
-	options             Options
-	operatorKey         roster.Key
-	credentialID        string
-	credentialKey       ed25519.PrivateKey
-	seeds               []Seed
-	roots               *pki.Roots
-	router              *routing.Router
-	direct              *dialer.Pool
-	topology            atomic.Pointer[topology.Signed]
-	adoptionMutex       sync.Mutex
-	rootSurvey          rootSurvey
-	reservationFailures reservationFailures
-	affinities          affinities
-	defaultNamespace    defaultNamespace
+	options          Options
+	operatorKey      roster.Key
+	credentialID     string
+	credentialKey    ed25519.PrivateKey
+	seeds            []Seed
+	roots            *pki.Roots
+	router           *routing.Router
+	direct           *dialer.Pool
+	topology         atomic.Pointer[topology.Signed]
+	adoptionMutex    sync.Mutex
+	rootSurvey       rootSurvey
+	imports          sharedImports
+	affinities       affinities
+	defaultNamespace defaultNamespace
 	// lookupQueues maps a group to its *lookupQueue.
 	lookupQueues sync.Map
 }

@@ -96,7 +96,8 @@ func (i *Import) buildRequest(defaultNamespace string) auth.Request {
 type ImportResult struct {
 	Key *Key
 	// Err is CodeConflict if the label has another key, chain code or first owner, and CodeKeyDeleted or CodeKeyDisabled as for CreateKey.
-	// It is CodeNoQuorum if the label's key is in a shard that is declared lost.
+	// It is CodeNoQuorum if the label's key is in a shard that is declared lost, or if one of several groups has
+	// had no quorum for the stall timeout. Repeat that key once the group is back.
 	Err error
 }
 
@@ -127,6 +128,7 @@ func (c *Client) ImportKey(ctx context.Context, input ImportInput) (*Key, error)
 // ImportKeys stores existing keys, which keep their public keys and addresses. No server learns them. It needs the
 // role import, and a group whose 7 members all run. It returns one result per key. After an error or
 // a crash some keys may exist; repeat the call, which returns those and imports the others.
+// Concurrent calls share their requests. One beyond 4,096 keys in progress per group gets CodeOverloaded at once; a call has at most 3,072.
 func (c *Client) ImportKeys(ctx context.Context, imports []*Import, options ImportOptions) (results []ImportResult, err error) {
 	if index := slices.IndexFunc(imports, func(i *Import) bool { return i == nil || i.secret == nil || i.secret.Scalar.GetCurve() == 0 }); index >= 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "imports[%d] is no result of ParseImport, or is erased", index)
@@ -142,7 +144,7 @@ func (c *Client) ImportKeys(ctx context.Context, imports []*Import, options Impo
 	}
 	options.StallTimeout = cmp.Or(options.StallTimeout, batchRetryTimeout)
 	if err := newImporter(c, options).importAll(ctx, imports); err != nil {
-		return nil, apierror.SetOutcome(err, apierror.OutcomeUnknown)
+		return nil, err
 	}
 	return results, nil
 }

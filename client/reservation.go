@@ -2,9 +2,9 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,48 +17,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-const (
-	// reservationTimeout covers the generation of a shard. It ends the wait for a member that has stopped meanwhile.
-	reservationTimeout = 5 * time.Second
-	// Once the reservations that a group has wasted exceed its successful ones by maxWastedCount, it gets one per wasteInterval.
-	// A corrupt member can spoil each, and a group has only so many shards.
-	maxWastedCount = 32
-	wasteInterval  = time.Minute
-)
-
-// reservationFailures counts the reservations that took slots and gave no masks. Its zero value is ready for use.
-type reservationFailures struct {
-	mutex   sync.Mutex
-	byGroup map[uint16]groupFailures
-}
-
-type groupFailures struct {
-	count    int
-	lastTime time.Time
-	lastErr  error
-}
-
-func (f *reservationFailures) checkLimit(group uint16) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if failures := f.byGroup[group]; failures.count >= maxWastedCount && time.Since(failures.lastTime) < wasteInterval {
-		return apierror.New(apierror.NoCapacity, "%d reservations have wasted slots of group %d, which now gets one per %v; the last failed with: %v", failures.count, group, wasteInterval, failures.lastErr)
-	}
-	return nil
-}
-
-func (f *reservationFailures) recordResult(group uint16, err error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.byGroup == nil {
-		f.byGroup = map[uint16]groupFailures{}
-	}
-	if count := min(f.byGroup[group].count, maxWastedCount); err == nil {
-		f.byGroup[group] = groupFailures{count: max(count-1, 0)}
-	} else {
-		f.byGroup[group] = groupFailures{count: count + 1, lastTime: time.Now(), lastErr: err}
-	}
-}
+// reservationTimeout ends one attempt, and so the wait for a member that has stopped meanwhile.
+const reservationTimeout = 5 * time.Second
 
 // staleShardError is a member's statement that it has restarted since the generation of a shard.
 type staleShardError struct {
@@ -70,57 +30,58 @@ func (e staleShardError) Error() string {
 	return fmt.Sprintf("node %d has restarted since the generation of shard %d", e.node, e.shard)
 }
 
-// reservation is one ReserveImport request.
+// reservation is one ReserveImport request. The log applies its body once, however often it is sent or signed.
 type reservation struct {
 	client    *Client
-	request   *auth.Request
-	statement []byte
+	request   auth.Request
+	recipient importshare.Recipient
+	createdAt time.Time
+	// signed is nil if the next attempt needs a new signature. attestations holds the members' last signatures of it.
+	signed       *auth.Request
+	attestations [][]byte
 	// hasSlots is true once a member has answered.
 	hasSlots atomic.Bool
 }
 
-// reserveMasks returns the private keys of 1 to count new slots of a group.
-func (c *Client) reserveMasks(ctx context.Context, group uint16, scheme Scheme, count int) ([]importshare.Mask, error) {
-	for minShard := uint32(0); ; {
-		if err := c.reservationFailures.checkLimit(group); err != nil {
-			return nil, err
-		}
-		r := &reservation{client: c, request: &auth.Request{Operation: auth.ReserveImport, Group: group, Scheme: scheme, Count: uint32(count), MinShard: minShard}}
-		masks, err := r.fetchMasks(ctx)
-		if r.hasSlots.Load() {
-			c.reservationFailures.recordResult(group, err)
-		}
-		stale, isStale := errors.AsType[staleShardError](err)
-		if !isStale {
-			return masks, err
-		}
-		minShard = stale.shard + 1
-	}
+func newReservation(c *Client, group uint16, scheme Scheme, count int, minShard uint32) *reservation {
+	recipient := importshare.NewRecipient()
+	return &reservation{client: c, recipient: recipient, createdAt: time.Now(), request: auth.Request{
+		Operation: auth.ReserveImport, RequestID: rand.Text(), Group: group, Scheme: scheme, Count: uint32(count), MinShard: minShard, Recipient: recipient.PublicKey().Bytes(),
+	}}
 }
 
-// fetchMasks asks for the attestations, and with those for the shares. It asks again if a rotation or a refresh has come between.
+// fetchMasks returns the private keys of the reserved slots, which are fewer than request.Count at the end of a shard.
+// It asks for the attestations, and with those for the shares. It asks again if a rotation or a refresh has come between.
 func (r *reservation) fetchMasks(ctx context.Context) ([]importshare.Mask, error) {
-	recipient := importshare.NewRecipient()
-	r.request.Recipient = recipient.PublicKey().Bytes()
-	if err := r.client.authorizeRequest(r.request, nil); err != nil {
-		return nil, err
+	if r.signed == nil {
+		signed := r.request
+		if err := r.client.authorizeRequest(&signed, nil); err != nil {
+			return nil, err
+		}
+		r.signed, r.attestations = &signed, nil
 	}
-	r.statement = r.request.BuildStatement(r.client.topology.Load().ClusterID)
-	ctx, cancel := context.WithTimeoutCause(ctx, reservationTimeout, apierror.New(apierror.NoCapacity,
-		"an import needs all 7 members of group %d, and not all answered within %v; check `dilmun status`", r.request.Group, reservationTimeout))
+	statement := r.signed.BuildStatement(r.client.topology.Load().ClusterID)
+	timeoutErr := apierror.New(apierror.Overloaded, "group %d has not provided slots for imports within %v", r.request.Group, reservationTimeout)
+	if r.hasSlots.Load() {
+		timeoutErr = apierror.New(apierror.NoCapacity, "an import needs all 7 members of group %d, and not all answered within %v; check `dilmun status`", r.request.Group, reservationTimeout)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, reservationTimeout, timeoutErr)
 	defer cancel()
-	var attestations [][]byte
 	for {
-		tally, err := r.askAllMembers(ctx, attestations)
+		tally, err := r.askAllMembers(ctx, r.signed, statement, r.attestations)
 		if err != nil {
+			// The log's rejection holds for every copy of this signature.
+			if code := apierror.GetCode(err); !r.hasSlots.Load() && (code == apierror.NoCapacity || !code.IsRetryable() && ctx.Err() == nil) {
+				r.signed = nil
+			}
 			return nil, err
 		}
 		var releases [seat.Count]importshare.Release
-		attestations = make([][]byte, seat.Count)
+		r.attestations = make([][]byte, seat.Count)
 		for i, vote := range tally.Votes {
-			releases[i], attestations[i] = vote.Answer, vote.Answer.Signature
+			releases[i], r.attestations[i] = vote.Answer, vote.Answer.Signature
 		}
-		masks, err := importshare.OpenMasks(r.request.Scheme.GetCurve(), r.statement, recipient, &releases)
+		masks, err := importshare.OpenMasks(r.request.Scheme.GetCurve(), statement, r.recipient, &releases)
 		if err == nil {
 			return masks, nil
 		} else if !errors.Is(err, importshare.ErrTooFewShares) {
@@ -130,20 +91,20 @@ func (r *reservation) fetchMasks(ctx context.Context) ([]importshare.Mask, error
 }
 
 // askAllMembers succeeds only if all 7 members attest the same slots under one roster, also for a result of WithNode.
-func (r *reservation) askAllMembers(ctx context.Context, attestations [][]byte) (*routing.Tally[importshare.Release], error) {
+func (r *reservation) askAllMembers(ctx context.Context, request *auth.Request, statement []byte, attestations [][]byte) (*routing.Tally[importshare.Release], error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	call := routing.Call[routing.Vote[importshare.Release]]{
-		Group: r.request.Group, IsWrite: true, HasAlternative: true, InitialWidth: len(attestations),
+		Group: request.Group, IsWrite: true, HasAlternative: true, InitialWidth: len(attestations),
 		Send: func(ctx context.Context, node *routing.Node) (vote routing.Vote[importshare.Release], err error) {
-			if vote.Answer, err = apiwire.SendReserveImport(ctx, node.Imports, r.request, attestations); err != nil {
+			if vote.Answer, err = apiwire.SendReserveImport(ctx, node.Imports, request, attestations); err != nil {
 				return vote, err
 			}
 			if r.hasSlots.Store(true); len(vote.Answer.Signature) == 0 {
 				cancel(staleShardError{node.Number, vote.Answer.Shard})
 				return vote, ctx.Err()
 			}
-			vote.Digest = vote.Answer.ComputeDigest(r.statement)
+			vote.Digest = vote.Answer.ComputeDigest(statement)
 			vote.Attestation = &dilmunv1.Attestation{RosterVersion: vote.Answer.RosterVersion, Signature: vote.Answer.Signature}
 			return vote, nil
 		},

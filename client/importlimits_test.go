@@ -16,7 +16,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // The 16 labels have homes in both groups, and group 1 has no quorum.
@@ -33,7 +32,7 @@ func TestImportReservesSlotsBesideAStoppedGroup(t *testing.T) {
 		return apierror.New(apierror.NoCapacity, "scripted")
 	})
 	_, err := cluster.NewClient(client.Options{}).ImportKeys(t.Context(), parseImports(t, 16), client.ImportOptions{StallTimeout: time.Second})
-	testenv.ExpectFailure(t, "One stopped group stops every import", func(t require.TestingT) { require.True(t, hasReservation.Load(), "the error is %v", err) })
+	require.True(t, hasReservation.Load(), "the error is %v", err)
 }
 
 // Only the nodes' topology has the rate limit.
@@ -54,10 +53,8 @@ func TestImportSizesItsCallsByTheCurrentRateLimit(t *testing.T) {
 	_, err := cluster.NewClient(longTimeout).ImportKeys(t.Context(), parseImports(t, 64), client.ImportOptions{})
 	mutex.Lock()
 	defer mutex.Unlock()
-	testenv.ExpectFailure(t, "An import can miss its rate limit", func(t require.TestingT) {
 		require.NoError(t, err)
 		require.LessOrEqual(t, maxCallSize, rateLimit/seat.Threshold)
-	})
 }
 
 // Only the client's topology has the rate limit, so the nodes admit every lookup that it sends. A node with the limit refuses a
@@ -86,8 +83,6 @@ func TestImportRunsNoMoreLookupsThanItsRateLimit(t *testing.T) {
 	_, err := cluster.NewClient(client.Options{Timeout: 2 * time.Minute}).ImportKeys(t.Context(), parseImports(t, 64), client.ImportOptions{})
 	mutex.Lock()
 	defer mutex.Unlock()
-	testenv.ExpectFailure(t, "A rate-limited import stores no key for minutes", func(t require.TestingT) {
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(runningLabels), rateLimit)
-	})
 }

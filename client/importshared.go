@@ -1,0 +1,59 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+)
+
+const (
+	// maxAdmittedImportCount keys per group are in progress in one client. That is one bulk import, and a batch of others.
+	maxAdmittedImportCount = (maxImportBatchCount + 1) * importBatchSize
+	importRetryAfter       = time.Second
+)
+
+// sharedImports is what the calls of ImportKeys on one session share. Its zero value is ready for use.
+type sharedImports struct {
+	mutex    sync.Mutex
+	keyCount int
+	// queues maps a group to its *importQueue, and pools a maskSource to its *maskPool.
+	queues, pools sync.Map
+}
+
+type maskSource struct {
+	group uint16
+	curve curve.ID
+}
+
+// admitKeys refuses a call at once, before it takes a slot. Otherwise the caller must call releaseKeys.
+func (s *sharedImports) admitKeys(count, groupCount int) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if limit := maxAdmittedImportCount * groupCount; s.keyCount+count > limit {
+		return apierror.NewOverloaded(importRetryAfter, "this client is importing %d keys, and %d more would exceed its limit of %d; retry with backoff",
+			s.keyCount, count, limit).WithOutcome(apierror.OutcomeRejected)
+	}
+	s.keyCount += count
+	return nil
+}
+
+func (s *sharedImports) releaseKeys(count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.keyCount -= count
+}
+
+func (c *Client) getImportQueue(group uint16) *importQueue {
+	queue, isFound := c.imports.queues.Load(group)
+	if !isFound {
+		queue, _ = c.imports.queues.LoadOrStore(group, newImportQueue(&Client{session: c.session}, group))
+	}
+	return queue.(*importQueue)
+}
+
+func (c *Client) getMaskPool(group uint16, scheme Scheme) *maskPool {
+	pool, _ := c.imports.pools.LoadOrStore(maskSource{group, scheme.GetCurve()}, &maskPool{queue: c.getImportQueue(group), scheme: scheme})
+	return pool.(*maskPool)
+}
