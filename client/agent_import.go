@@ -17,15 +17,19 @@ func (a *Agent) ImportKeys(ctx context.Context, message *dilmunv1.ImportKeysRequ
 	if len(inputs) == 0 || len(inputs) > maxAgentImportCount {
 		return nil, apierror.New(apierror.InvalidArgument, "inputs has %d elements, expected 1 to %d", len(inputs), maxAgentImportCount).WithOutcome(apierror.OutcomeRejected)
 	}
+	release, err := a.client.admitImport(len(inputs))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	imports := make([]*Import, len(inputs))
 	for index, input := range inputs {
-		var err error
 		if imports[index], err = decodeImport(input); err != nil {
 			return nil, apierror.New(apierror.InvalidArgument, "inputs[%d]: %s", index, apiwire.DecodeError(err).Message).WithOutcome(apierror.OutcomeRejected)
 		}
 		defer imports[index].Erase()
 	}
-	results, err := a.client.ImportKeys(ctx, imports, ImportOptions{})
+	results, err := a.client.importAdmitted(ctx, imports, ImportOptions{})
 	if err != nil {
 		return nil, err
 	}

@@ -113,12 +113,17 @@ type ImportOptions struct {
 
 // ImportKey imports one key. See ImportKeys.
 func (c *Client) ImportKey(ctx context.Context, input ImportInput) (*Key, error) {
+	release, err := c.admitImport(1)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	parsed, err := ParseImport(input)
 	if err != nil {
 		return nil, err
 	}
 	defer parsed.Erase()
-	results, err := c.ImportKeys(ctx, []*Import{parsed}, ImportOptions{})
+	results, err := c.importAdmitted(ctx, []*Import{parsed}, ImportOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +134,16 @@ func (c *Client) ImportKey(ctx context.Context, input ImportInput) (*Key, error)
 // role import, and a group whose 7 members all run. It returns one result per key. After an error or
 // a crash some keys may exist; repeat the call, which returns those and imports the others.
 // Concurrent calls share their requests. One beyond 4,096 keys in progress per group gets CodeOverloaded at once; a call has at most 3,072.
-func (c *Client) ImportKeys(ctx context.Context, imports []*Import, options ImportOptions) (results []ImportResult, err error) {
+func (c *Client) ImportKeys(ctx context.Context, imports []*Import, options ImportOptions) ([]ImportResult, error) {
+	release, err := c.admitImport(len(imports))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return c.importAdmitted(ctx, imports, options)
+}
+
+func (c *Client) importAdmitted(ctx context.Context, imports []*Import, options ImportOptions) (results []ImportResult, err error) {
 	if index := slices.IndexFunc(imports, func(i *Import) bool { return i == nil || i.secret == nil || i.secret.Scalar.GetCurve() == 0 }); index >= 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "imports[%d] is no result of ParseImport, or is erased", index)
 	}
@@ -144,7 +158,7 @@ func (c *Client) ImportKeys(ctx context.Context, imports []*Import, options Impo
 	}
 	options.StallTimeout = cmp.Or(options.StallTimeout, batchRetryTimeout)
 	if err := newImporter(c, options).importAll(ctx, imports); err != nil {
-		return nil, err
+		return nil, apierror.SetOutcome(err, apierror.OutcomeUnknown)
 	}
 	return results, nil
 }

@@ -49,11 +49,6 @@ func (m *importer) recordProgress() { m.progressTime.Store(new(time.Now())) }
 
 func (m *importer) importAll(ctx context.Context, imports []*Import) error {
 	batchSize := importBatchSize * m.client.GetGroupCount()
-	keyCount := min(len(imports), maxImportBatchCount*batchSize)
-	if err := m.client.imports.admitKeys(keyCount, m.client.GetGroupCount()); err != nil {
-		return err
-	}
-	defer m.client.imports.releaseKeys(keyCount)
 	batches, batchCtx := errgroup.WithContext(ctx)
 	batches.SetLimit(maxImportBatchCount)
 	// Each batch reports once the channel of its predecessor is closed.
@@ -76,7 +71,7 @@ func (m *importer) importAll(ctx context.Context, imports []*Import) error {
 			return nil
 		})
 	}
-	return apierror.SetOutcome(cmp.Or(batches.Wait(), ctx.Err()), apierror.OutcomeUnknown)
+	return cmp.Or(batches.Wait(), ctx.Err())
 }
 
 // importBatch gives a key whose group has no quorum that error as its result, unless no key of the batch has another result.

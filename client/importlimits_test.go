@@ -53,8 +53,8 @@ func TestImportSizesItsCallsByTheCurrentRateLimit(t *testing.T) {
 	_, err := cluster.NewClient(longTimeout).ImportKeys(t.Context(), parseImports(t, 64), client.ImportOptions{})
 	mutex.Lock()
 	defer mutex.Unlock()
-		require.NoError(t, err)
-		require.LessOrEqual(t, maxCallSize, rateLimit/seat.Threshold)
+	require.NoError(t, err)
+	require.LessOrEqual(t, maxCallSize, rateLimit/seat.Threshold)
 }
 
 // Only the client's topology has the rate limit, so the nodes admit every lookup that it sends. A node with the limit refuses a
@@ -83,6 +83,6 @@ func TestImportRunsNoMoreLookupsThanItsRateLimit(t *testing.T) {
 	_, err := cluster.NewClient(client.Options{Timeout: 2 * time.Minute}).ImportKeys(t.Context(), parseImports(t, 64), client.ImportOptions{})
 	mutex.Lock()
 	defer mutex.Unlock()
-		require.NoError(t, err)
-		require.LessOrEqual(t, len(runningLabels), rateLimit)
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(runningLabels), rateLimit)
 }

@@ -30,7 +30,7 @@ const (
 )
 
 // importQueue combines the creations and lookups that the imports of one client send to a group into calls.
-// sharedImports.admitKeys bounds its length.
+// admitImport bounds its length.
 type importQueue struct {
 	client       *Client
 	group        uint16

@@ -27,22 +27,22 @@ type maskSource struct {
 	curve curve.ID
 }
 
-// admitKeys refuses a call at once, before it takes a slot. Otherwise the caller must call releaseKeys.
-func (s *sharedImports) admitKeys(count, groupCount int) error {
+// admitImport refuses a call with inputCount inputs at once, before they are parsed or take a slot. Otherwise the caller must call release.
+func (c *Client) admitImport(inputCount int) (release func(), err error) {
+	s, groupCount := &c.imports, c.GetGroupCount()
+	count := min(inputCount, maxImportBatchCount*importBatchSize*groupCount)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if limit := maxAdmittedImportCount * groupCount; s.keyCount+count > limit {
-		return apierror.NewOverloaded(importRetryAfter, "this client is importing %d keys, and %d more would exceed its limit of %d; retry with backoff",
+		return nil, apierror.NewOverloaded(importRetryAfter, "this client is importing %d keys, and %d more would exceed its limit of %d",
 			s.keyCount, count, limit).WithOutcome(apierror.OutcomeRejected)
 	}
 	s.keyCount += count
-	return nil
-}
-
-func (s *sharedImports) releaseKeys(count int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.keyCount -= count
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.keyCount -= count
+	}, nil
 }
 
 func (c *Client) getImportQueue(group uint16) *importQueue {
