@@ -186,7 +186,7 @@ func (m *importer) sendRequest(ctx context.Context, input *Import, body *auth.Re
 		case err != nil:
 			if m.mayConcernOneRequest(group, err) && request.callSize > 1 {
 				// The call is repeated in halves, so that a request whose route is down delays no other.
-				if maxCallSize = (request.callSize + 1) / 2; apierror.IsShardLost(err) || m.hasOutage.Load() {
+				if maxCallSize = (request.callSize + 1) / 2; apierror.GetCode(err) == apierror.NoQuorum {
 					continue
 				}
 			}
