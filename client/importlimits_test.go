@@ -65,9 +65,11 @@ func TestImportRunsNoMoreLookupsThanItsRateLimit(t *testing.T) {
 	var mutex sync.Mutex
 	runningLabels := map[string]bool{}
 	// No lookup is answered until this context ends.
-	held, release := context.WithTimeout(t.Context(), time.Minute)
+	held, release := context.WithCancel(t.Context())
 	defer release()
+	startHold := sync.OnceFunc(func() { time.AfterFunc(2*time.Second, release) })
 	cluster := startImportCluster(t, 1, func(_ context.Context, _ int, request *auth.Request) error {
+		startHold()
 		mutex.Lock()
 		if held.Err() == nil {
 			if runningLabels[request.Label] = true; len(runningLabels) > rateLimit {
