@@ -156,7 +156,7 @@ func checkFoundKey(input *Import, found ImportResult) (ImportResult, error) {
 	case key.root.Origin.Depth > 0 && input.secret.Origin.Depth > 0 && key.root.Origin != input.secret.Origin:
 		found = ImportResult{Err: apierror.New(apierror.Conflict, "label %q names this key with another depth, parent fingerprint or child index, and so with another xpub; use a new label", input.label)}
 	}
-	return found, nil
+	return found, nil //nolint:nilerr // A conflict or a lost shard is the result of this key alone.
 }
 
 // waitForRetry returns err, unless progressTime is within the stall timeout.
@@ -199,7 +199,7 @@ func (m *importer) sendRequest(ctx context.Context, input *Import, body *auth.Re
 		case key != nil && string(key.root.PublicKey) != string(input.secret.PublicKey):
 			return ImportResult{}, true, apierror.New(apierror.Internal, "the members confirm key %s for label %q, which is not the imported one", key.ID, input.label)
 		case key != nil || request.answer.Err != nil:
-			return request.answer.ImportResult, true, nil
+			return request.answer.ImportResult, true, nil //nolint:nilerr // The error is that of this key alone.
 		case referralCount == auth.MaxRouteStep:
 			return ImportResult{}, true, apierror.New(apierror.Unavailable, "the groups disagree on which of them has label %q", input.label)
 		default:
