@@ -187,6 +187,8 @@ type Counters struct {
 type Status struct {
 	// StalledPeers are unreachable only because they wait for their disk or CPU. A request waits for them.
 	StalledPeers seat.Set
+	// Running holds the members that are connected, and were live within the last seconds.
+	Running seat.Set
 	// Unconfirmed holds the seats that are StateCurrent, but do not sign until 3 peers have answered their restart check.
 	Unconfirmed seat.Set
 

@@ -44,6 +44,9 @@ type peer struct {
 	pageDecodeAt time.Duration
 	// entryDecodeAt is the uptime before which the peer's uncertified entries are ignored.
 	entryDecodeAt time.Duration
+	// relayCount counts the requests that the peer has sent for the leader in the interval that ends at relayResetAt.
+	relayCount   int
+	relayResetAt time.Duration
 	// reserveUse and storedOrders are the seat's use of the reserve of disk space.
 	reserveUse   reserveUse
 	storedOrders [2]*topology.Signed

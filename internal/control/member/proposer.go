@@ -49,6 +49,8 @@ func (m *Member) receiveCommand(from seat.Index, command *groupstate.Command) {
 	case rejoin == nil:
 		if command.Request != nil && m.holdCancellation(command.Request) {
 			m.sendCommand(&groupstate.Command{Request: command.Request})
+		} else if command.Request != nil {
+			m.relayRequest(from, command.Request)
 		}
 		m.queueCommand(from, command)
 	case rejoin.Nonce == m.state.Seats[from].RejoinNonce:
@@ -145,8 +147,9 @@ func (m *Member) proposeCommands(record *groupstate.Record, maxSize int) int {
 	if reports := m.collectTick(); reports != nil {
 		commands = append(commands, groupstate.Command{Tick: reports})
 	}
+	// A member whose heartbeats are late only delays key generation, so the creations keep waiting for it.
 	commands = l.queue.TakeCommands(commands, &proposal.View{
-		State: m.state, Scheduler: l.scheduler, Now: m.getUptime(), Live: m.getLiveSeats(), IsExchangeRunning: len(l.drivers) > 0,
+		State: m.state, Scheduler: l.scheduler, Now: m.getUptime(), Live: m.getRunningSeats(), IsExchangeRunning: len(l.drivers) > 0,
 		OldKeys: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings) / 4), Record: record, MaxEntrySize: maxSize,
 	})
 	l.isVoiding = slices.ContainsFunc(commands, groupstate.Command.IsVoidingExchanges)

@@ -65,7 +65,7 @@ func (m *Member) buildStatus() Status {
 	}
 	status.Unconfirmed = seat.Full.Filter(func(i seat.Index) bool { return status.Seats[i].State == StateCurrent && !m.isSigning(i) })
 	remedy.IsUnconfirmed = status.Unconfirmed.Has(m.config.Seat)
-	status.StalledPeers = m.getStalledPeers()
+	status.StalledPeers, status.Running = m.getStalledPeers(), m.getRunningSeats()
 	status.Counters.AppliedEpochs += m.shareStore.AppliedEpochs
 	return status
 }

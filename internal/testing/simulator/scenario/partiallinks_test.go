@@ -15,7 +15,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func (c *cluster) cutLinksTo(node *simulator.Node, peers seat.Set) {
@@ -111,10 +110,7 @@ func TestMemberWithoutALinkToTheLeaderCreatesAKey(t *testing.T) {
 	linked, unlinked := followers[(successorIndex+1)%len(followers)], followers[(successorIndex+3)%len(followers)]
 	linked.CreateKeys(keyid.Ed25519, 1)
 	err := unlinked.RunCall(c.AuthorizeRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1})).Err
-	if err != nil {
-		require.ErrorContains(t, err, "not acknowledged within")
-	}
-	testenv.ExpectFailure(t, "A member without a link to the leader fails changes", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 func TestRequestedRefreshNamesAMemberThatOnlyAPeerReaches(t *testing.T) {

@@ -6,11 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // The leader misses the heartbeats of one member for 2 s, while creations wait for new shards.
@@ -24,6 +22,5 @@ func TestWaitingCreationsOutlastLateHeartbeats(t *testing.T) {
 	late.Resume()
 	c.AdvanceTime(10 * time.Second)
 	require.True(t, call.IsDone)
-	require.True(t, call.Err == nil || apierror.GetCode(call.Err) == apierror.NoCapacity, "%v", call.Err)
-	testenv.ExpectFailure(t, "Concurrent bulk creations fail", func(t require.TestingT) { require.NoError(t, call.Err) })
+	require.NoError(t, call.Err)
 }
