@@ -113,6 +113,9 @@ func (a *Agent) BuildStatement(ctx context.Context, message *dilmunv1.BuildState
 		request, err = a.decodeRequest(ctx, auth.Sign, message.GetSign())
 	case message.GetCreateKeys() != nil:
 		request, err = a.decodeRequest(ctx, auth.CreateKey, message.GetCreateKeys())
+		if err == nil && request.Label == "" && message.GetCreateKeys().GetAuthorization().GetRequestId() == "" && a.client.GetGroupCount() > 1 {
+			err = apierror.SetOutcome(a.client.assignHomeGroup(ctx, request), "")
+		}
 	case message.GetScheduleDeletion() != nil:
 		request, err = a.decodeRequest(ctx, auth.ScheduleDeletion, message.GetScheduleDeletion())
 	case message.GetSetOwner() != nil:

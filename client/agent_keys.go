@@ -31,7 +31,7 @@ func (a *Agent) prepareCreation(ctx context.Context, request *auth.Request) (err
 	if request.Label != "" && request.RequestID == "" {
 		request.RequestID = auth.GeneratedIDPrefix + rand.Text()
 	}
-	request.BatchSize = min(request.Count, auth.MaxCreateCount)
+	request.BatchSize, request.HomeGroup = min(request.Count, auth.MaxCreateCount), parseHomeGroup(request)
 	request.Namespace, err = a.getClient(request.Namespace).ResolveNamespace(ctx)
 	return err
 }

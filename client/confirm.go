@@ -32,7 +32,7 @@ type keySender func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *
 func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, send keySender) (keys []Key, err error) {
 	statement := request.BuildStatement(c.topology.Load().ClusterID)
 	call := routing.Call[routing.Vote[keyReport]]{
-		Group: request.GetGroup(), IsSheddable: request.Operation == auth.CreateKey && request.GetRoute().Step == 0,
+		Group: request.GetGroup(), IsSheddable: request.Operation == auth.CreateKey && isSheddable(request),
 		NeedsOtherGroups: request.Operation == auth.CreateKey,
 		IsCostly:         request.Operation == auth.CreateKey && !request.FindOnly && (request.HasTwoNames() && c.GetGroupCount() > 1 || request.GetRoute().Step > 0),
 		Send: func(ctx context.Context, node *routing.Node) (routing.Vote[keyReport], error) {
@@ -73,6 +73,12 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 		return nil, confirmed.rejection
 	}
 	return confirmed.keys, nil
+}
+
+// isSheddable reports whether a creation has taken no key if the group of its route refuses it. A creation with two names is referred only
+// once it has its key. A batch of several waits where it is, because a repetition would begin at the home again.
+func isSheddable(request *auth.Request) bool {
+	return request.GetRoute().Step == 0 || !request.HasTwoNames() && request.Count <= request.BatchSize
 }
 
 // mergeReports returns one of the agreeing reports, with each key confirmed and at its highest epoch.

@@ -32,6 +32,8 @@ const (
 	// at an election, at a pause in key generation or beside other creations leaves unclaimed keys.
 	batchRetryTimeout = 20 * time.Second
 	batchRetryDelay   = 100 * time.Millisecond
+	// batchOverloadTimeout replaces batchRetryTimeout while the groups answer that they are busy with other creations.
+	batchOverloadTimeout = 5 * time.Minute
 )
 
 // CreateOptions are the optional parameters of CreateKeys.
@@ -70,6 +72,10 @@ type creation struct {
 	firstHome int
 	// successCount is the number of batches that have succeeded.
 	successCount atomic.Int64
+}
+
+func newCreation(c *Client, template auth.Request) *creation {
+	return &creation{client: c, template: template, firstHome: mathrand.N(c.GetGroupCount())}
 }
 
 // CreateKey creates one key. See CreateKeys.
@@ -126,10 +132,11 @@ func (c *Client) createKeys(ctx context.Context, scheme Scheme, count int, optio
 		return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
 	}
 	groupCount := c.GetGroupCount()
-	creation := &creation{client: c, addOwnerSignatures: addOwnerSignatures, firstHome: mathrand.N(groupCount), template: auth.Request{
+	creation := newCreation(c, auth.Request{
 		Operation: auth.CreateKey, Scheme: scheme, Count: uint32(count), Owner: slices.Clone(options.Owner), OwnerType: options.OwnerType, RequestID: options.RequestID,
 		Label: options.Label, Namespace: namespace,
-	}}
+	})
+	creation.addOwnerSignatures, creation.template.HomeGroup = addOwnerSignatures, parseHomeGroup(&creation.template)
 	if options.Group != nil {
 		if err := c.checkGroup(ctx, *options.Group); err != nil {
 			return nil, err
@@ -195,8 +202,7 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32
 		homes = c.listHomeGroups(int(batchIndex))
 	}
 	request.KnownGroupCount = uint16(c.client.GetGroupCount())
-	var retryDeadline time.Time
-	var knownSuccessCount int64
+	retries := batchRetries{isBulk: c.template.Count > batchSize}
 	for {
 		var keys []Key
 		var err error
@@ -211,20 +217,40 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32
 			c.successCount.Add(1)
 			return keys, nil
 		}
-		if successCount := c.successCount.Load(); retryDeadline.IsZero() || successCount > knownSuccessCount {
-			retryDeadline, knownSuccessCount = time.Now().Add(batchRetryTimeout), successCount
-		}
-		code := apierror.GetCode(err)
-		// A home that has answered its probes is as likely to return as one that has created a batch.
-		isBulk, hasProbedHome := c.template.Count > batchSize, len(homes) > 1 && request.HomeGroup != nil
-		mayRetry := code.IsRetryable() && knownSuccessCount > 0 || isBulk && (code == apierror.Overloaded || code == apierror.NoQuorum && hasProbedHome)
-		if !mayRetry || time.Now().After(retryDeadline) {
+		delay, mayRetry := retries.recordFailure(apierror.GetCode(err), c.successCount.Load(), len(homes) > 1 && request.HomeGroup != nil)
+		if !mayRetry {
 			return nil, err
 		}
-		if wait.Sleep(ctx, batchRetryDelay) != nil {
+		if wait.Sleep(ctx, delay) != nil {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// batchRetries decides whether a batch that has failed is repeated.
+type batchRetries struct {
+	isBulk bool
+	// successCount is that of the creation at progressTime, which is the first failure that saw it.
+	successCount int64
+	progressTime time.Time
+	// aliveTime is progressTime, or a later Overloaded.
+	aliveTime       time.Time
+	overloadedCount int
+}
+
+// recordFailure returns the delay before the next attempt. hasProbedHome means that the batch's home has answered its probes.
+func (r *batchRetries) recordFailure(code apierror.Code, successCount int64, hasProbedHome bool) (delay time.Duration, mayRetry bool) {
+	now := time.Now()
+	if r.progressTime.IsZero() || successCount > r.successCount {
+		r.successCount, r.progressTime, r.aliveTime = successCount, now, now
+	}
+	if code == apierror.Overloaded {
+		r.aliveTime, r.overloadedCount = now, r.overloadedCount+1
+	}
+	// A group that has shown a quorum is as likely to return as one that has created a batch. Unavailable follows a wait beside a quorum.
+	wasAlive := r.overloadedCount > 0 || code == apierror.Unavailable || code == apierror.NoQuorum && hasProbedHome
+	mayRetry = code.IsRetryable() && (successCount > 0 || r.isBulk && wasAlive) && now.Sub(r.aliveTime) <= batchRetryTimeout && now.Sub(r.progressTime) <= batchOverloadTimeout
+	return batchRetryDelay + routing.ComputeOverloadBackoff(r.overloadedCount), mayRetry
 }
 
 // selectHomeGroup returns the first of homes that shows a quorum. It sends no creation.
@@ -282,7 +308,7 @@ func (c *creation) fetchBatch(ctx context.Context, request auth.Request) ([]Key,
 	group := request.GetHomeGroup(c.client.topology.Load().Topology)
 	for step := range uint32(auth.MaxRouteStep) {
 		start := time.Now()
-		keys, err := c.fetchInTurn(ctx, request.WithRoute(auth.Route{Group: group, Step: step}))
+		keys, err := c.fetchInTurn(routing.WithReferralCount(ctx, int(step)), request.WithRoute(auth.Route{Group: group, Step: step}))
 		referral, isReferred := errors.AsType[groupReferral](err)
 		if !isReferred {
 			return keys, err

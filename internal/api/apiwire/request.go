@@ -26,6 +26,9 @@ const (
 	ComparedHeader = "Dilmun-Compared"
 	// RepeatedHeader on a request means that another member counts its refusal in the metrics.
 	RepeatedHeader = "Dilmun-Repeated"
+	// ReferralsHeader on a creation counts the referrals that the sender has followed for the batch. The node
+	// may then refer it to the next group of the route before that group has decided its step.
+	ReferralsHeader = "Dilmun-Referrals"
 	// TopologyVersionHeader on a response names the node's topology version.
 	TopologyVersionHeader = "Dilmun-Topology-Version"
 )

@@ -91,6 +91,13 @@ func AllowForwarding(ctx context.Context) context.Context {
 	return context.WithValue(ctx, forwardingKey{}, true)
 }
 
+type referralCountKey struct{}
+
+// WithReferralCount returns a context whose requests carry apiwire.ReferralsHeader.
+func WithReferralCount(ctx context.Context, referralCount int) context.Context {
+	return context.WithValue(ctx, referralCountKey{}, referralCount)
+}
+
 // comparedKey marks the context of an attempt whose answer counts only as a vote of a Tally.
 type comparedKey struct{}
 
@@ -107,6 +114,9 @@ func (c httpClient) Do(request *http.Request) (*http.Response, error) {
 	}
 	if request.Context().Value(comparedKey{}) != nil {
 		request.Header.Set(apiwire.ComparedHeader, "1")
+	}
+	if referralCount, isSet := request.Context().Value(referralCountKey{}).(int); isSet {
+		request.Header.Set(apiwire.ReferralsHeader, strconv.Itoa(referralCount))
 	}
 	if retry.IsRepeated(request.Context()) {
 		request.Header.Set(apiwire.RepeatedHeader, "1")

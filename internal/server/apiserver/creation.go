@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
@@ -19,6 +21,9 @@ func (s keyService) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeys
 }
 
 func (s *Server) serveCreateKeys(ctx context.Context, request *auth.Request) (*dilmunv1.CreateKeysResponse, error) {
+	if referralCount, err := strconv.ParseUint(getHeader(ctx, apiwire.ReferralsHeader), 10, 8); err == nil && isDirect(ctx) {
+		ctx = placement.AllowReferrals(ctx, int(referralCount))
+	}
 	response, err := s.placement.CreateKeys(context.WithValue(ctx, returnsRecordsKey{}, true), request, isDirect(ctx))
 	if err != nil {
 		return nil, s.attestRejection(ctx, request, err)

@@ -129,7 +129,7 @@ func (h handler[Response]) routeRequest(ctx context.Context, s *Server, request 
 	}
 	if group == s.group {
 		response, err := h.serve(ctx, request)
-		if err == nil || isDirect(ctx) || !mayBeStale(err) {
+		if err == nil || isDirect(ctx) || !mayBeStale(err) && (!request.Operation.IsChange() || !s.placement.IsOutsideQuorum(ctx, err)) {
 			return response, err
 		}
 	} else if isDirect(ctx) {
@@ -146,9 +146,13 @@ func (h handler[Response]) routeRequest(ctx context.Context, s *Server, request 
 
 func isDirect(ctx context.Context) bool { return hasHeader(ctx, apiwire.DirectHeader) }
 
-func hasHeader(ctx context.Context, name string) bool {
-	call, ok := connect.CallInfoForHandlerContext(ctx)
-	return ok && call.RequestHeader().Get(name) != ""
+func hasHeader(ctx context.Context, name string) bool { return getHeader(ctx, name) != "" }
+
+func getHeader(ctx context.Context, name string) string {
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
+		return call.RequestHeader().Get(name)
+	}
+	return ""
 }
 
 // mayBeStale reports whether a member with a longer log could answer differently.

@@ -13,7 +13,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
-	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -22,17 +21,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
-
-// A node that waits for the barrier of an upgrade sees no voting member, while 4 members of the earlier release serve.
-func TestNodeThatWaitsForAnUpgradeForwardsAChange(t *testing.T) {
-	t.Parallel()
-	cluster := apitest.StartCluster(t, 1)
-	request := signRequest(auth.Request{Operation: auth.DisableKey, KeyID: createKey(t, cluster, 0)})
-	cluster.Nodes[0].SetFaults(apitest.Faults{Err: apierror.New(apierror.NoQuorum, "0 members of group 0 are voting, and 4 are needed")})
-	_, err := connectNode(t, cluster, 0).DisableKey(t.Context(), &dilmunv1.UpdateKeyRequest{Authorization: apiwire.EncodeAuthorization(request), KeyId: request.KeyID.String()})
-	require.NotContains(t, []apierror.Code{apierror.InvalidArgument, apierror.Unauthenticated}, getCode(err))
-	testenv.ExpectFailure(t, "Upgraded nodes refuse changes while they wait", func(t require.TestingT) { require.NoError(t, err) })
-}
 
 // callCounter counts the calls that reach the log of group 1.
 type callCounter struct {

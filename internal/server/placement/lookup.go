@@ -11,7 +11,10 @@ import (
 // findLabel is followRoute for a request with FindOnly. It records no step. A member reports
 // such a step as open only after requests.Barrier has shown that it lacks no acknowledged one.
 func (s *Service) findLabel(ctx context.Context, request *auth.Request, route auth.Route, isDirect bool) (*decision, error) {
-	for {
+	for first := route; ; {
+		if err := s.checkHomeReferral(ctx, request, first, route); err != nil {
+			return nil, err
+		}
 		next, err := s.runStep(ctx, request, route, isDirect)
 		switch {
 		case err != nil:

@@ -11,6 +11,7 @@ package placement
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 
@@ -86,6 +87,14 @@ func New(config Config) *Service {
 // CreateKeys answers an authenticated creation. If isDirect is set, the client asks the
 // members of a group itself, so it gets only the number of any other group that holds the keys.
 func (s *Service) CreateKeys(ctx context.Context, request *auth.Request, isDirect bool) (*dilmunv1.CreateKeysResponse, error) {
+	response, err := s.createBatches(ctx, request, isDirect)
+	if referral, isReferred := errors.AsType[referralError](err); isReferred {
+		return &dilmunv1.CreateKeysResponse{Group: uint32(referral.group)}, nil
+	}
+	return response, err
+}
+
+func (s *Service) createBatches(ctx context.Context, request *auth.Request, isDirect bool) (*dilmunv1.CreateKeysResponse, error) {
 	home := request.GetHomeGroup(s.config.Backend.GetTopology().Topology)
 	if exists, err := s.config.Router.FindGroup(ctx, int(max(home, request.Group)), nil, coordinator.RequestTimeout); err != nil {
 		return nil, err
@@ -157,17 +166,22 @@ func checkGroup(request *auth.Request, group uint16, isBound bool) error {
 	return nil
 }
 
-// followRoute returns the decision of the group that holds the keys of a batch.
+// followRoute returns the decision of the group that holds the keys of a batch, or a referralError.
 func (s *Service) followRoute(ctx context.Context, request *auth.Request, route auth.Route, isDirect bool) (*decision, error) {
 	last := &decision{route: route}
+	referralCount, mayRefer := getReferralCount(ctx, request, route)
+	isReferralDue := func() bool { return mayRefer && last.route.Step > 0 && last.route.Group != s.config.Group }
 	for stepCount := 0; !last.hasKeys; stepCount++ {
-		var err error
-		if stepCount == usualRouteLength {
-			// The steps of earlier calls do not count toward maxPassCount.
+		err := s.checkHomeReferral(ctx, request, route, last.route)
+		if err == nil && (stepCount == usualRouteLength || isReferralDue()) {
+			// The steps of earlier calls do not count toward maxPassCount. A referral to the end leads the client into no cycle.
 			err = s.findRouteEnd(ctx, request, last, isDirect)
 		}
+		if err == nil && isReferralDue() {
+			err = referralError{last.route.Group}
+		}
 		if err == nil {
-			last, err = s.runStep(ctx, request.WithStepOptions(auth.StepOptions{IsTentative: stepCount < maxPassCount}), last.route, isDirect)
+			last, err = s.runStep(ctx, request.WithStepOptions(auth.StepOptions{IsTentative: max(stepCount, referralCount) < maxPassCount}), last.route, isDirect)
 		}
 		if err != nil {
 			return nil, err
@@ -194,7 +208,7 @@ func (s *Service) findRouteEnd(ctx context.Context, request *auth.Request, last 
 // runStep returns the answer of route.Group, which may be this node's.
 func (s *Service) runStep(ctx context.Context, request *auth.Request, route auth.Route, isDirect bool) (*decision, error) {
 	if route.Group == s.config.Group {
-		if next, err := s.decideStep(ctx, request, route); isDirect || apierror.GetCode(err) != apierror.Unavailable {
+		if next, err := s.decideStep(ctx, request, route); isDirect || apierror.GetCode(err) != apierror.Unavailable && !s.IsOutsideQuorum(ctx, err) {
 			return next, err
 		}
 	}

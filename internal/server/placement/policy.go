@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -20,6 +21,8 @@ const (
 	capacityMaxAge = time.Second
 	// recheckTimeout is for a group that had no quorum before. It covers one silent member, whom a failover replaces.
 	recheckTimeout = 500 * time.Millisecond
+	// ownQuorumTimeout follows a member's NoQuorum, which must still reach the client within 2 s.
+	ownQuorumTimeout = 400 * time.Millisecond
 	// From maxGenerationStep on, a route passes only to a group that has enough spare keys. A member can report
 	// CanGenerate although its leader generates nothing, and each repetition would then add a step that every lookup must follow.
 	maxGenerationStep = 3
@@ -50,11 +53,16 @@ func (s *Service) selectOtherGroup(ctx context.Context, request *auth.Request, r
 	return s.selectFirstGroup(request, route, func(group uint16) bool { return group != route.Group && s.isUsable(ctx, request, route, group) })
 }
 
-// selectFirstGroup returns a group that matches, or else route.Group.
+// selectFirstGroup returns a group that matches, or else route.Group. It begins after route.Group in one
+// order per batch, so a route tries every other group before it returns to one that has passed it on.
 func (s *Service) selectFirstGroup(request *auth.Request, route auth.Route, matches func(uint16) bool) uint16 {
 	idHash := request.HashID()
 	// The members derive the same order, so they usually propose the same command.
-	for _, group := range rand.New(rand.NewPCG(binary.BigEndian.Uint64(idHash[8:]), uint64(route.BatchIndex))).Perm(len(s.config.Backend.GetTopology().Groups)) {
+	order, nextIndex := rand.New(rand.NewPCG(binary.BigEndian.Uint64(idHash[8:]), uint64(route.BatchIndex))).Perm(len(s.config.Backend.GetTopology().Groups)), 0
+	if route.Step > 0 {
+		nextIndex = slices.Index(order, int(route.Group)) + 1
+	}
+	for _, group := range slices.Concat(order[nextIndex:], order[:nextIndex]) {
 		if matches(uint16(group)) {
 			return uint16(group)
 		}
@@ -103,10 +111,11 @@ func hasSpareKeys(capacity *dilmunv1.GetCapacityResponse, keyCurve curve.ID, key
 	return int(spareCount) >= keyCount
 }
 
-// HasAllMembers reports whether all 7 members take part in the group's key generation.
+// HasAllMembers reports whether all 7 members take part in the group's key generation. One whose heartbeats are late only delays it.
 func HasAllMembers(status *member.Status) bool {
-	return !slices.ContainsFunc(status.Seats[:], func(view member.SeatStatus) bool {
-		return view.State != member.StateCurrent && view.State != member.StateCatchingUp && view.State != member.StateRepairing
+	return seat.Full == seat.Full.Filter(func(index seat.Index) bool {
+		state := status.Seats[index].State
+		return state == member.StateCurrent || state == member.StateCatchingUp || state == member.StateRepairing || state == member.StateUnreachable && status.Running.Has(index)
 	})
 }
 
@@ -151,10 +160,22 @@ func (s *Service) checkQuorum(ctx context.Context, group uint16) error {
 	return err
 }
 
+// IsOutsideQuorum reports whether err is this member's NoQuorum, while 4 members of its group answer that they serve and reach each other.
+// A member reports NoQuorum from its own view, in which nobody votes while it waits for an upgrade. The caller then forwards its request.
+func (s *Service) IsOutsideQuorum(ctx context.Context, err error) bool {
+	if apierror.GetCode(err) != apierror.NoQuorum || apierror.IsShardLost(err) {
+		return false
+	}
+	_, err = s.quorums.getValue(ctx, s.config.Group, 0, func(ctx context.Context) (*dilmunv1.GetCapacityResponse, error) {
+		return s.fetchCapacity(ctx, s.config.Group, ownQuorumTimeout)
+	})
+	return err == nil
+}
+
 func (s *Service) fetchCapacity(ctx context.Context, group uint16, timeout time.Duration) (*dilmunv1.GetCapacityResponse, error) {
 	var serving seat.Set
 	return routing.Run(ctx, s.config.Router, routing.Call[*dilmunv1.GetCapacityResponse]{
-		Group: group, QuorumTimeout: timeout,
+		Group: group, QuorumTimeout: timeout, InitialWidth: seat.Count,
 		Send: func(ctx context.Context, node *routing.Node) (*dilmunv1.GetCapacityResponse, error) {
 			return node.Placement.GetCapacity(ctx, &dilmunv1.GetCapacityRequest{})
 		},

@@ -206,7 +206,15 @@ func (s *Service) fetchDecision(ctx context.Context, request *auth.Request, rout
 		vote.Digest, vote.Unattested = s.digestDecision(request, route, vote.Answer), apiwire.DigestUnattested(vote.Answer.keys)
 		return vote, err
 	}
-	result, signatures, err := routing.FetchAttested(ctx, s.config.Router, routing.Call[routing.Vote[*decision]]{Group: route.Group, IsSheddable: route.IsRoot(), NeedsOtherGroups: route.Step > 0 && !request.StepOptions.IsQuery, Send: send})
+	needsEndorsement := route.Step > 0 && !request.StepOptions.IsQuery
+	result, signatures, err := routing.FetchAttested(ctx, s.config.Router, routing.Call[routing.Vote[*decision]]{
+		Group: route.Group, IsSheddable: route.IsRoot(), NeedsOtherGroups: needsEndorsement, IsCostly: needsEndorsement && !request.IsLookup(), Send: send,
+	})
+	if apierror.GetCode(err) == apierror.InvalidArgument {
+		// This node has validated the client's request, and has built the step itself.
+		err = apierror.New(apierror.Unavailable, "group %d does not understand the step that group %d has sent; upgrade both to the same release (%s)",
+			route.Group, s.config.Group, apiwire.DecodeError(err).Message)
+	}
 	if err != nil {
 		return nil, apierror.SetOutcome(err, apierror.OutcomeUnknown)
 	}

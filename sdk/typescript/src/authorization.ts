@@ -82,6 +82,9 @@ export async function askSigner(
   return bytes;
 }
 
+/** A generated request ID of this form names the home group of a creation without a label. */
+const HOME_ID_PATTERN = /^generated:home-(0|[1-9]\d*):/;
+
 /**
  * Returns a request that lacks only the credential's signature, which the agent adds. Its fixed credential, request ID and
  * expiry make a repetition a copy of the same request. The statement is built here, so that no agent chooses what an owner signs.
@@ -106,6 +109,8 @@ export async function authorizeRequest<Fields extends Partial<RequestFields> & C
     scheme: fields.scheme,
     count: fields.count,
     batch_size: fields.count && Math.min(fields.count, MAX_CREATION_BATCH_SIZE),
+    // Unlike other numbers, a home group of 0 has a line.
+    home_group: fields.count && !fields.label && HOME_ID_PATTERN.exec(requestId)?.[1],
     label: fields.label,
     namespace: fields.namespace,
     owner: fields.owner && hex.encode(fields.owner),

@@ -207,7 +207,7 @@ export class DilmunClient {
     const creation = { scheme, count, group, owner, ownerType, label, namespace };
     const request = isSigned
       ? await authorizeRequest(this.#channel, identity!, "create_keys", creation, {
-          requestId: requestId ?? `generated:${randomUUID()}`,
+          requestId: requestId ?? (await this.#generateRequestId(creation, identity!.groupCount, signal)),
           newOwnerSigners,
           signal,
         })
@@ -218,6 +218,24 @@ export class DilmunClient {
       .callMethod(KeyService.method.createKeys, request, { timeoutMs, signal, isIdempotent })
       .catch(markOutcomeUnknown);
     return keys.map((message) => new Key(message, true));
+  }
+
+  /** Returns the ID of a signed creation. Without a label it selects the home group, so the agent names one with a quorum. */
+  async #generateRequestId(
+    { scheme, count, group, label, namespace }: { scheme: Scheme; count: number } & CreateOptions,
+    groupCount: number,
+    signal?: AbortSignal,
+  ): Promise<string> {
+    if (label !== undefined || groupCount < 2) return `generated:${randomUUID()}`;
+    const { authorization } = await this.#channel.callMethod(
+      AgentService.method.buildStatement,
+      { request: { case: "createKeys", value: { scheme, count, group, namespace } } },
+      { timeoutMs: REQUEST_LIFETIME_MS, signal, isIdempotent: true },
+    );
+    const requestId = authorization?.requestId;
+    checkArgument(requestId !== undefined, "the agent has generated no request ID");
+    checkRequestId(requestId);
+    return requestId!;
   }
 
   /** Imports one key. See importKeys. */
