@@ -231,6 +231,10 @@ func (e *execution[Response]) startRound() {
 		failure := e.failures[node.GetSeat()]
 		return e.running.Has(node.GetSeat()) || e.settled != nil && e.settled.Has(node.GetSeat()) || failure != nil && !failure.Code.IsRetryable()
 	})
+	// A write backs off after each Overloaded, so it asks every member before any twice: only an answer shows that a busy one is alive.
+	if unasked := slices.DeleteFunc(slices.Clone(e.queue), func(node *Node) bool { return e.failures[node.GetSeat()] != nil }); e.overloadedCount > 0 && len(unasked) > 0 {
+		e.queue = unasked
+	}
 	e.startAttempts()
 }
 
