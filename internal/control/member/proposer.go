@@ -147,9 +147,8 @@ func (m *Member) proposeCommands(record *groupstate.Record, maxSize int) int {
 	if reports := m.collectTick(); reports != nil {
 		commands = append(commands, groupstate.Command{Tick: reports})
 	}
-	// A member whose heartbeats are late only delays key generation, so the creations keep waiting for it.
 	commands = l.queue.TakeCommands(commands, &proposal.View{
-		State: m.state, Scheduler: l.scheduler, Now: m.getUptime(), Live: m.getRunningSeats(), IsExchangeRunning: len(l.drivers) > 0,
+		State: m.state, Scheduler: l.scheduler, Now: m.getUptime(), Live: m.getExpectedSeats(), IsExchangeRunning: len(l.drivers) > 0,
 		OldKeys: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings) / 4), Record: record, MaxEntrySize: maxSize,
 	})
 	l.isVoiding = slices.ContainsFunc(commands, groupstate.Command.IsVoidingExchanges)

@@ -40,6 +40,15 @@ func (m *Member) getRunningSeats() seat.Set {
 	return m.getLiveSeats() | m.getOpenPeers().Filter(func(i seat.Index) bool { return now-m.peers.rows[i].acknowledgedAt < maxStallTime })
 }
 
+// getExpectedSeats returns the running members, and those that may only be replacing their connection.
+// Key generation needs all 7, and creations keep waiting for it while each is expected.
+func (m *Member) getExpectedSeats() seat.Set {
+	return m.getRunningSeats() | m.peers.seats.Filter(func(i seat.Index) bool {
+		p := &m.peers.rows[i]
+		return p.IsVoting && m.getUptime()-min(p.acknowledgedAt, p.intactAt) < maxReconnectTime
+	})
+}
+
 // getStalledPeers returns the running peers whose process responds, while their heartbeats are missing or have only just resumed.
 func (m *Member) getStalledPeers() seat.Set {
 	now := m.getUptime()
