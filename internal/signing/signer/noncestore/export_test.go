@@ -30,3 +30,11 @@ func (n *Store) ExhaustCapacity() { n.issuedCount += maxNonceCount }
 func (n *Store) IssueNonce(coordinator signer.CoordinatorID, generation uint64) []byte {
 	return n.issueNonces(coordinator, generation, n.generateNonces(generation, 1)...)
 }
+
+// AddIdleClients counts clients that each hold minNonceWindow nonces, without the cost of generating them.
+func (n *Store) AddIdleClients(count int) {
+	for index := range count {
+		n.windows[signer.CoordinatorID(1<<32+index)] = &window{nonces: map[uint64]issuedNonce{}}
+	}
+	n.issuedCount += count * minNonceWindow
+}

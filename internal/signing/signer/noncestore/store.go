@@ -22,7 +22,8 @@ import (
 const (
 	// RestoreStock adds stockBatchSize nonces to a stock that has fewer. A batch shares one inversion, and loads the tables into the cache once.
 	stockBatchSize = 8
-	// maxNonceCount bounds the issued nonces. Beyond it, a client's window is minNonceWindow, which holds one offer.
+	// maxNonceCount bounds the issued nonces beyond minNonceWindow per coordinator, so that idle clients cost a busy one none.
+	// Beyond it, a client's window is minNonceWindow, which holds one offer.
 	maxNonceCount  = 1 << 16
 	minNonceWindow = wire.MaxOfferCount
 	// A new generation's first batch has one nonce per usesPerNonce that the
@@ -189,7 +190,7 @@ func (n *Store) issueNonces(coordinator signer.CoordinatorID, generation uint64,
 			return nonce.generation != known && nonce.generation < batch.ActiveGeneration
 		})
 	}
-	if coordinator.IsClient() && n.issuedCount > maxNonceCount {
+	if coordinator.IsClient() && n.issuedCount > maxNonceCount+minNonceWindow*len(n.windows) {
 		n.eraseNonces(w, func(id uint64, _ issuedNonce) bool { return id+minNonceWindow < batch.FirstID })
 	}
 	n.issuedCount += len(nonces)

@@ -258,3 +258,25 @@ func TestNewGenerationReachesManyClientsInSteps(t *testing.T) {
 	g.AdvanceTime(time.Second)
 	require.Greater(t, issuer.GetLastID(lastClientID), lastNonceID)
 }
+
+func TestIdleClientsCostABusyClientNoNonce(t *testing.T) {
+	g := signingtest.NewGroup(t, 1)
+	c := g.ConnectClient()
+	g.Killed = seat.Full &^ signingtest.FirstSigners
+	getStore(g, keyid.Ed25519).AddIdleClients(4000)
+	retryCount := 0
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		if e.Kind == wire.KindReply && e.Status == wire.StatusRetry {
+			retryCount++
+		}
+		return true
+	}
+	var outcomes []*signingtest.Outcome
+	for range 300 {
+		outcomes = append(outcomes, c.StartRequest(keyid.Ed25519))
+	}
+	for _, outcome := range outcomes {
+		g.AwaitSignature(outcome)
+	}
+	require.Zero(t, retryCount)
+}
