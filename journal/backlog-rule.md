@@ -49,3 +49,8 @@ A light client also had no hedges after a region had stuttered, because only its
 ## Cost
 
 The first 1.65 s of an overload raise the latency to as much as 825 ms, where the excess was refused after 0.4 to 0.8 s. A burst within 0.5 s of a refusal is taken for retries.
+
+## Open: a burst beside a steady load
+
+Beside 80% of a capacity of 1,750 per second, bursts of 100, 300 and 600 were signed. Of one of 1,000, 311 requests were refused, although none had waited 0.6 s: it would drain in 2.9 s.
+Starting the newest first without a refusal might meet both demands, by calculation. It was not built, because retries make a true overload look the same. `TestQueueRefusesNoBurstBesideASteadyLoad` is expected to fail.

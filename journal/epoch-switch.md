@@ -22,6 +22,8 @@ The second switched once all peers but one had certified, so that a corrupt near
 Now a single peer may keep the others waiting for 2.5 s, and for a tenth of the time.
 That version landed with a fault, which an older test of a corrupt member found: those who waited for one late peer kept the old epoch while the others switched. So a member also follows any well-connected peer that has switched.
 One corrupt near member can thus end every wait by claiming a switch, which gives the former behaviour.
+`TestNearMemberThatClaimsASwitchSplitsNoEpoch` is expected to fail: beside 44% loss the 4 others differ for 1.6 s, and for at most 0.3 s without the false claim.
+By reasoning, following only 2 peers would not suffice, because the corrupt member is also one of the 3 nearest whose certificates end the wait.
 
 ## Results
 

@@ -1,12 +1,14 @@
 package admission
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // testQueue records the decisions of a Queue as "+name" and "-name". The first letter of a name is its key.
@@ -122,4 +124,29 @@ func TestBacklogIsOverloadOnlyIfItLasts(t *testing.T) {
 	} {
 		require.InDelta(t, test.expectedMS, findOverloadTime(test.phases), 10, name)
 	}
+}
+
+// The queue serves one request per millisecond, and 4 arrive in every 5. In order of arrival, none would wait for more than 0.6 s.
+func TestQueueRefusesNoBurstBesideASteadyLoad(t *testing.T) {
+	q := newTestQueue(1)
+	arrivalCount := 0
+	addEntries := func(count int) {
+		for range count {
+			arrivalCount++
+			q.addEntries(fmt.Sprint("a", arrivalCount))
+		}
+	}
+	addEntries(600)
+	refusalCount := 0
+	for step := range 4000 {
+		decisions := q.decisions
+		q.now, q.decisions = q.now.Add(time.Millisecond), nil
+		for _, decision := range decisions {
+			if q.RemoveEntry(q.entries[decision[1:]], false, q.now); decision[0] == '-' {
+				refusalCount++
+			}
+		}
+		addEntries(min(step%5, 1))
+	}
+	testenv.ExpectFailure(t, "A burst beside a steady load is partly refused", func(t require.TestingT) { require.Zero(t, refusalCount) })
 }

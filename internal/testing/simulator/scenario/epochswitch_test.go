@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // loseSegments gives the links of the lossy seats TCP's delays: a lost segment holds up all later ones, for a timeout that doubles.
@@ -35,9 +36,16 @@ func (c *cluster) getSigningEpoch(node *simulator.Node) uint64 {
 	return share.Epoch
 }
 
-// requireJointSwitches requires that members differ in their epochs only briefly, for duration and for at least 3 refreshes.
+const maxEpochSkew = 300 * time.Millisecond
+
+// requireJointSwitches requires that members differ in their epochs only briefly.
 func (c *cluster) requireJointSwitches(members seat.Set, duration time.Duration) {
-	const step, maxSkew = 10 * time.Millisecond, 300 * time.Millisecond
+	require.LessOrEqual(c.t, c.measureEpochSkew(members, duration), maxEpochSkew, "the epochs of seats %07b", members)
+}
+
+// measureEpochSkew returns the longest time in which members differ in their epochs, within duration and at least 3 refreshes.
+func (c *cluster) measureEpochSkew(members seat.Set, duration time.Duration) (longestSkew time.Duration) {
+	const step = 10 * time.Millisecond
 	firstEpoch, skew := c.getEpoch(), time.Duration(0)
 	for elapsed := time.Duration(0); elapsed < duration || c.getEpoch() < firstEpoch+3; elapsed += step {
 		require.Less(c.t, elapsed, 5*time.Minute, "the refresh has stopped")
@@ -49,8 +57,9 @@ func (c *cluster) requireJointSwitches(members seat.Set, duration time.Duration)
 		if skew += step; len(epochs) == 1 {
 			skew = 0
 		}
-		require.LessOrEqual(c.t, skew, maxSkew, "the epochs %v of seats %07b at %v", epochs, members, c.GetTime())
+		longestSkew = max(longestSkew, skew)
 	}
+	return longestSkew
 }
 
 func TestFourMembersSwitchEpochsTogetherBesideThreeLossyOnes(t *testing.T) {
@@ -113,4 +122,26 @@ func TestLateMemberSplitsNoEpochAmongTheOthers(t *testing.T) {
 		return true
 	})
 	c.requireJointSwitches(seat.Full.Without(late), 20*time.Second)
+}
+
+// The corrupt member is one of the 3 lossy ones, so the other 4 must sign together. It sends its own heartbeats without loss.
+func TestNearMemberThatClaimsASwitchSplitsNoEpoch(t *testing.T) {
+	c := startCluster(t, pacedSettings)
+	followers := c.listFollowers()
+	corrupt, lossy := followers[0], getSeats(followers[:3]...)
+	c.loseSegments(lossy, 0.44)
+	delaySegment := c.Intercept
+	c.interceptMessages(func(packet *simulator.Packet, message *member.Message) bool {
+		if message.Heartbeat == nil || packet.From != corrupt && packet.To != corrupt {
+			return delaySegment(packet)
+		}
+		if packet.From == corrupt {
+			message.Heartbeat.SettledIndex = c.GetCertifiedState().Index + 1
+			packet.SetMessage(message)
+		}
+		return true
+	})
+	c.AdvanceTime(3 * time.Second)
+	skew := c.measureEpochSkew(seat.Full&^lossy, time.Minute)
+	testenv.ExpectFailure(t, "A corrupt member splits an epoch switch", func(t require.TestingT) { require.LessOrEqual(t, skew, maxEpochSkew) })
 }
