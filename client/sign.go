@@ -136,12 +136,12 @@ func (c *Client) signDirectly(ctx context.Context, request *auth.Request, timeou
 	if err == nil {
 		return newSignature(request.KeyID, result), nil
 	}
-	if fallback == nil || !admission.IsGroupRefusal(err) && apierror.GetCode(err) != apierror.Unavailable {
+	if fallback == nil || apierror.IsShardLost(err) || !admission.IsGroupRefusal(err) && apierror.GetCode(err) != apierror.Unavailable {
 		return nil, cmp.Or(c.router.CheckOpen(), err)
 	}
-	// A member that was asked late cannot tell silent peers from busy ones.
+	// A member that was asked late cannot tell silent peers from busy ones, and one that is cut off knows nothing about its group.
 	member := <-fallback
-	if apierror.GetCode(member.Err) == apierror.Overloaded {
+	if apierror.GetCode(member.Err) == apierror.Overloaded || apierror.HasMemberCause(member.Err) && admission.IsGroupRefusal(err) {
 		return nil, err
 	}
 	return member.Signature, member.Err

@@ -20,6 +20,9 @@ These runs charge no CPU time. None was repeated on real processes, which would 
 
 **Cost.** Up to 7 needless sessions per search. Without invalid signatures nothing changes.
 
-**Open.** A distant or busy coordinator is still refused until it has found the honest set. So is any, if the corrupt signers delay or abort each attempt instead.
-`TestThreeCorruptECDSASignersCauseNoRefusalOfADistantClient` is expected to fail. Naming the sender needs identifiable abort, which is another protocol.
+**Second fix.** At 200 ms a request has time for 4 attempts in sequence. After its second invalid signature it now divides the untried sets by the attempts that still fit, and runs that many at once if those are more than 4.
+None of the 35 triples then refused a first request, at 140, 200 and 260 ms. A search can cost a distant client 33 sessions. `TestThreeCorruptECDSASignersCauseNoRefusalOfADistantClient` was an expected failure.
+
+**Open.** A busy coordinator is still refused until it has found the honest set. So is any, if the corrupt signers delay or abort each attempt instead. Honest members without setups abort too, so a search after aborts would multiply the load of every restart.
+`TestThreeECDSASignersThatAbortLateCauseNoRefusalOfADistantClient` is expected to fail. Naming the sender needs identifiable abort, which is another protocol.
 Opening the nonces after a failure would reveal the key.

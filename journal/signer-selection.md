@@ -60,5 +60,5 @@ One client offered 80% of the capacity, and 6 members were cut off for 1.6 s. It
 The flow had 44 credits, so the load of a signer cost at most 10 ms, and the excess needs over a second to fall that far.
 The client signed 2,600 per second on 4 members, then 3,250 on 5, and refused 25 requests up to 0.15 s after the limit of 2 s.
 
-The bug is open. Restoring the earlier rule changes the selection of every saturated client, and was not measured on real processes.
+Restoring the earlier rule would change the selection of every saturated client. [A narrower one](bug-saturated-client-avoids-members.md) fixes it.
 The test pins the selection instead of the seed, which takes 10 s and draws other events after any change.

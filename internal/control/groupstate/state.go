@@ -273,7 +273,7 @@ func (s *State) GetShardKeys(number uint32) *keyring.ShardKeys {
 		return nil
 	}
 	return &keyring.ShardKeys{
-		Group: s.Scope.Group, Shard: number, Curve: shard.Curve, Epoch: shard.Epoch,
+		Group: s.Scope.Group, Shard: number, Curve: shard.Curve, Epoch: shard.Epoch, IsLost: shard.IsLost(),
 		PublicKeys: shard.PublicKeys, ChainSeed: shard.ChainSeed, Slots: shard.Slots.Clip(), Recoveries: shard.Recoveries,
 		Bindings: slices.Clip(shard.Bindings), Cache: shard.keyCache, SessionAnchor: s.SessionAnchor,
 		Replacements: keyring.Replacements{Serials: s.Roster.Serials, Epochs: shard.ReplacedEpochs},

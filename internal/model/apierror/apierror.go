@@ -152,6 +152,23 @@ func IsShardLost(err error) bool {
 	return ok && coded.Code == NoQuorum && strings.Contains(coded.Message, shardLostNote)
 }
 
+// memberCauseNote begins the message of WithMemberCause.
+const memberCauseNote = "the coordinating member is cut off or recovering: "
+
+// WithMemberCause returns a copy of e which says that its sender's own state is the cause, so another member may succeed.
+// The code stays, because a member that is cut off cannot tell that from an outage of its group.
+func (e *Error) WithMemberCause() *Error {
+	marked := *e
+	marked.Message = memberCauseNote + e.Message
+	return &marked
+}
+
+// HasMemberCause reports whether err is a retryable error that stems from WithMemberCause.
+func HasMemberCause(err error) bool {
+	coded, ok := errors.AsType[*Error](err)
+	return ok && coded.IsRetryable() && strings.HasPrefix(coded.Message, memberCauseNote)
+}
+
 // Error implements the error interface.
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
 

@@ -170,6 +170,13 @@ func (r *Ring) IsServing() bool {
 	return r.isServing
 }
 
+// IsShardLost returns ShardKeys.IsLost, or false for an unknown shard.
+func (r *Ring) IsShardLost(shard uint32) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.keys[shard] != nil && r.keys[shard].IsLost
+}
+
 // HasAllKeys reports whether this member may say that a key does not exist. One that signs by an operator's order may not.
 func (r *Ring) HasAllKeys() bool {
 	r.mutex.RLock()

@@ -36,6 +36,8 @@ type ShardKeys struct {
 	Curve curve.ID
 	// Epoch is the shard's epoch in the certified log. The local shares may lag.
 	Epoch uint64
+	// IsLost means that an order has declared the shard lost in that epoch.
+	IsLost bool
 	// PublicKeys holds the generated key of each slot, assigned or not.
 	PublicKeys []byte
 	// ChainSeed is the value from which the keys' BIP-32 chain codes are derived.

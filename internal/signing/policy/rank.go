@@ -15,6 +15,8 @@ const (
 	maxTolerance     = 5 * time.Millisecond
 	// ClientFreeLoad lets a client's Schnorr request wait behind 4 others, or about 0.4 ms, on a preferred signer.
 	ClientFreeLoad = 4
+	// A Schnorr flow that uses all of at least minSaturatedLoad credits is limited by its signers' capacity.
+	minSaturatedLoad = seat.Threshold * ClientFreeLoad
 )
 
 var signerSets = seat.ListSets(seat.Threshold)
@@ -100,10 +102,15 @@ func (m *Machine) getExpectedLatencies(r *request) (latencies [seat.Count]time.D
 	if m.isClient() && !r.hasRounds() {
 		freeLoad = ClientFreeLoad
 	}
+	isSaturated := r.isSaturated()
 	for index := range latencies {
 		latencies[index] = RequestTimeout
-		if l := &m.peers[index].latency; !l.sampleTime.IsZero() {
-			latencies[index] = l.getRoundTrip() + l.getExcess(m.now) + RequestTimeout*time.Duration(countTrue(m.peers[index].isSuspect(m.now)))
+		if p := &m.peers[index]; !p.latency.sampleTime.IsZero() {
+			latencies[index] = p.latency.getRoundTrip() + RequestTimeout*time.Duration(countTrue(p.isSuspect(m.now)))
+			// A saturated flow needs the capacity of an idle member, whose excess only a new attempt can correct. That risks one attempt at a time.
+			if !isSaturated || p.load > 0 {
+				latencies[index] += p.latency.getExcess(m.now)
+			}
 		}
 	}
 	sorted := latencies

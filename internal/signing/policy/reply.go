@@ -42,7 +42,8 @@ func (m *Machine) handleReply(from seat.Index, reply *wire.Message) {
 		m.finishRequest(r, 0, m.buildRefusal(r))
 	case reply.Status == wire.StatusSigned && (reply.Epoch == a.epoch || reply.Epoch > a.epoch && a.allowsLaterEpoch):
 		// An attempt that has been replaced counts too. Its successor may wait in the same queues.
-		if r.denials[from], a.outputEpochs[from], a.signed = nil, reply.Epoch, a.signed.With(from); a.signed == a.signers {
+		r.denials[from], r.causes[from] = nil, 0
+		if a.outputEpochs[from], a.signed = reply.Epoch, a.signed.With(from); a.signed == a.signers {
 			m.completeAttempt(a, reply.Epoch)
 		} else if a.pending == 0 {
 			m.failAttempt(a.id, 0)
@@ -94,8 +95,8 @@ func (m *Machine) completeAttempt(a *attempt, epoch uint64) {
 func (m *Machine) recordDecline(a *attempt, from seat.Index, reply *wire.Message) {
 	r, sender := a.request, seat.NewSet(from)
 	switch reply.Status {
-	case wire.StatusDenied:
-		r.denials[from] = wire.DecodeDenial(reply.Payload, reply.KeyRecord)
+	case wire.StatusDenied, wire.StatusUnavailable:
+		r.recordReason(from, reply)
 	case wire.StatusAborted:
 		if !a.isOver {
 			m.recordSetFailure(a)
@@ -132,7 +133,7 @@ func (e Combined) applyTo(m *Machine) {
 	}
 	r := a.request
 	if !e.IsValid {
-		r.invalidSignatureCount++
+		r.recordInvalidSignature(m.now.Sub(a.startTime), m.now)
 		m.recordSetFailure(a)
 		m.failAttempt(a.id, 0)
 		return

@@ -12,8 +12,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// A request runs up to maxSearchAttemptCount attempts at once from minSearchFailureCount invalid ECDSA signatures on. One corrupt signer causes fewer.
-const minSearchFailureCount, maxSearchAttemptCount = 3, 8
+// A request runs searchAttemptCount attempts at once from minSearchFailureCount invalid ECDSA signatures on. One corrupt signer causes fewer.
+const minSearchFailureCount, searchAttemptCount = 3, 8
 
 // exclusion delays the next attempt with a member that has declined a request, or a set that has failed it.
 type exclusion struct {
@@ -38,12 +38,16 @@ type request struct {
 	setFailureCount int
 	// invalidSignatureCount counts only the latter.
 	invalidSignatureCount int
+	// searchWidth is the number of attempts to run at once.
+	searchWidth int
 
 	// epoch is the highest Prepared.Epoch, and claims holds the epoch that each of claimants has reported.
 	epoch     uint64
 	claims    [seat.Count]uint64
 	claimants seat.Set
-	denials   [seat.Count]*apierror.Error
+	// denials and causes hold the reason that each member has stated since its last output.
+	denials [seat.Count]*apierror.Error
+	causes  [seat.Count]wire.Cause
 	// suspects holds the signers that each member has named in an abort.
 	suspects [seat.Count]seat.Set
 	// declined members have an exclusion, and overloaded ones are not asked again.
@@ -58,11 +62,34 @@ func (r *request) hasRounds() bool { return wire.HasRounds(r.Key.Scheme) }
 // needsSearchAttempt reports whether r should try another set beside its running attempts. An invalid ECDSA signature
 // names no signer. Beside 3 corrupt members only 1 of the 35 sets works, and a timeout is too short to try them in sequence.
 func (r *request) needsSearchAttempt(runningCount int) bool {
-	if !r.hasRounds() || r.invalidSignatureCount < minSearchFailureCount {
+	if r.searchWidth == 0 {
 		return false
 	}
 	load := r.flow.queue.GetLoad()
-	return runningCount < min(maxSearchAttemptCount, load.Credits/max(load.RunningCount, 1))
+	return runningCount < min(r.searchWidth, load.Credits/max(load.RunningCount, 1))
+}
+
+// recordInvalidSignature widens the search if attempts of that duration would otherwise leave sets untried at the deadline. It then also begins one failure earlier.
+func (r *request) recordInvalidSignature(duration time.Duration, now time.Time) {
+	if r.invalidSignatureCount++; !r.hasRounds() {
+		return
+	}
+	stepCount := max(int(r.Deadline.Sub(now)/max(duration, time.Millisecond)), 1)
+	switch width := (len(signerSets) - r.invalidSignatureCount + stepCount - 1) / stepCount; {
+	case r.invalidSignatureCount >= minSearchFailureCount:
+		r.searchWidth = max(r.searchWidth, searchAttemptCount)
+	case r.invalidSignatureCount == minSearchFailureCount-1 && width > searchAttemptCount/2:
+		r.searchWidth = max(width, searchAttemptCount)
+	}
+}
+
+// isSaturated is false for a request that only ranks the members.
+func (r *request) isSaturated() bool {
+	if !r.isAdmitted || r.hasRounds() {
+		return false
+	}
+	load := r.flow.queue.GetLoad()
+	return load.IsCongested() && load.RunningCount >= minSaturatedLoad
 }
 
 func (r *request) isExcluded(members seat.Set, now time.Time) bool {
@@ -257,15 +284,6 @@ func (m *Machine) superviseAttempts(r *request) (running []*attempt, delay time.
 		delay = min(delay, remaining)
 	}
 	return running, delay, isLate
-}
-
-// showsOutage reports whether 4 members are missing for r. Its declines count only once they have lasted, because a refresh causes single ones.
-func (m *Machine) showsOutage(r *request) bool {
-	missing := m.GetSilentMembers(RequestTimeout / 2)
-	if last := len(r.attempts) - 1; last > 0 && r.attempts[last].isOver && m.now.Sub(r.attempts[0].startTime) >= retry.MaxHedgeDelay {
-		missing = m.getMissingMembers(r)
-	}
-	return (missing &^ m.getBusyMembers()).GetSize() > seat.Count-seat.Threshold
 }
 
 // checkBlockedRequest returns an error if r should not wait for a set to become available.

@@ -39,6 +39,11 @@ func (s *Session) SendOutput(output []byte) {
 // DeclineAttempt ends the session with a status that has no payload.
 func (s *Session) DeclineAttempt(status wire.Status) { s.finishSession(status, nil) }
 
+// DeclineAsUnavailable ends the session with wire.StatusUnavailable.
+func (s *Session) DeclineAsUnavailable(cause wire.Cause) {
+	s.finishSession(wire.StatusUnavailable, []byte{byte(cause)})
+}
+
 // AbortAttempt ends the session after a failed check. The coordinator tries
 // another set of signers, preferably without the suspects, which may be empty.
 func (s *Session) AbortAttempt(suspects seat.Set) {
@@ -72,8 +77,8 @@ func (s *Session) finishSession(status wire.Status, payload []byte) {
 func (s *Session) sendReply(status wire.Status, payload []byte) {
 	s.owner.metrics.replies[status].Inc()
 	keyRecord := s.keyRecord
-	// Coordinators of earlier releases ignore this field in a denial.
-	if status == wire.StatusDenied {
+	// Coordinators of earlier releases ignore this field in a decline.
+	if status == wire.StatusDenied || status == wire.StatusUnavailable {
 		keyRecord = []byte(s.owner.Ring.GetSerials(s.owner.Seat, s.owner.GetTopology()))
 	}
 	s.requester.send(wire.Message{

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
@@ -183,8 +184,12 @@ func (s *Session) stopTimer() {
 func (s *Session) startAtEpoch() {
 	owner, now := s.owner, s.owner.Scheduler.Now()
 	// A member that is not serving may have an empty ring, so it denies nothing.
-	if !owner.Ring.IsServing() || owner.Ring.AreSessionsHeld() && s.Request.HasSessionCertificate() {
-		s.DeclineAttempt(wire.StatusUnavailable)
+	if !owner.Ring.IsServing() {
+		s.DeclineAsUnavailable(wire.CauseNotServing)
+		return
+	}
+	if owner.Ring.AreSessionsHeld() && s.Request.HasSessionCertificate() {
+		s.DeclineAsUnavailable(wire.CauseSessionsHeld)
 		return
 	}
 	share, shareErr := owner.Ring.DescribeShare(s.Request.KeyID)
@@ -204,8 +209,12 @@ func (s *Session) startAtEpoch() {
 	// A client cannot know the expired and fenced seats, which a member's transport excludes.
 	case s.requester.id.IsClient() && s.findRefusedSigners() != 0:
 		s.AbortAttempt(s.findRefusedSigners())
+	case errors.Is(shareErr, keyring.ErrNotServing):
+		s.DeclineAsUnavailable(wire.CauseNotServing)
+	case shareErr != nil && owner.Ring.IsShardLost(s.Request.KeyID.Shard):
+		s.DeclineAsUnavailable(wire.CauseShardLost)
 	case shareErr != nil:
-		s.DeclineAttempt(wire.StatusUnavailable)
+		s.DeclineAsUnavailable(wire.CauseNoShare)
 	case share.Epoch > s.Epoch:
 		s.DeclineAttempt(wire.StatusAhead)
 	case share.Epoch < s.Epoch:

@@ -22,7 +22,12 @@ func DecodeDenial(payload, serials []byte) *apierror.Error {
 	if !slices.Contains(denialCodes, apierror.Code(code)) {
 		return nil
 	}
-	return &apierror.Error{Code: apierror.Code(code), Message: strings.ToValidUTF8(text, ""), Serials: apierror.Serials(serials[:min(len(serials), maxDenialLength)])}
+	return &apierror.Error{Code: apierror.Code(code), Message: strings.ToValidUTF8(text, ""), Serials: DecodeSerials(serials)}
+}
+
+// DecodeSerials takes the key record of a StatusDenied or StatusUnavailable.
+func DecodeSerials(keyRecord []byte) apierror.Serials {
+	return apierror.Serials(keyRecord[:min(len(keyRecord), maxDenialLength)])
 }
 
 // EncodeDenial returns the payload of a StatusDenied.

@@ -103,7 +103,7 @@ const (
 	// StatusRetry reports a nonce or setup that is spent, unknown or of the wrong
 	// generation, or a start that arrived after its deadline. Another attempt with the same signer should succeed.
 	StatusRetry
-	// StatusUnavailable reports a member that is not serving or has no share.
+	// StatusUnavailable carries a Cause.
 	StatusUnavailable
 	StatusOverloaded
 	// StatusAborted reports a failed check, and carries the set of suspected seats.

@@ -65,7 +65,7 @@ func (p *protocol) StartSession(s *signer.Session, payload []byte) {
 		return
 	}
 	if err != nil {
-		s.DeclineAttempt(wire.StatusUnavailable)
+		s.DeclineAsUnavailable(wire.CauseNoShare)
 		return
 	}
 	s.Handler = e

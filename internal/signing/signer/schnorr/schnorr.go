@@ -104,7 +104,7 @@ func (b *batch) signSession(s *signer.Session, values *frost.Session, nonce *fro
 		return
 	}
 	if err != nil {
-		s.DeclineAttempt(wire.StatusUnavailable)
+		s.DeclineAsUnavailable(wire.CauseNoShare)
 		return
 	}
 	noncePoint := values.GetNoncePoint()

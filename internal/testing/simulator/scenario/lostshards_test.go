@@ -15,7 +15,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // toggleShardFiles damages keyID's shard file on nodes, or undoes an earlier call, and restarts them.
@@ -77,7 +76,7 @@ func TestSigningWithALostShardNamesTheCause(t *testing.T) {
 	c := startWithLostShard(t, onDemandSettings)
 	err := c.Nodes[0].RunCall(c.NewSignRequest(c.keyID)).Err
 	require.Equal(t, apierror.NoQuorum, apierror.GetCode(err))
-	testenv.ExpectFailure(t, "Signing does not report a lost shard", func(t require.TestingT) { require.True(t, apierror.IsShardLost(err), "%v", err) })
+	require.True(t, apierror.IsShardLost(err), "%v", err)
 }
 
 func TestGroupWithALostShardWorksWithoutIt(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // The excess and the credits are those of simulator seed 7300051 on ad3d212d, after the backlog of a partition.
@@ -25,5 +24,5 @@ func TestSaturatedClientUsesMembersThatWereSlowASecondAgo(t *testing.T) {
 		usedMembers |= f.startRequest(keyid.Ed25519).Signers
 	}
 	require.Len(t, f.prepares, creditCount)
-	testenv.ExpectFailure(t, "One busy client recovers late from a partition", func(t require.TestingT) { require.NotZero(t, usedMembers&slowMembers) })
+	require.NotZero(t, usedMembers&slowMembers)
 }
