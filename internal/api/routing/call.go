@@ -119,6 +119,8 @@ type execution[Response any] struct {
 	// isExtra means that the budget has paid for the next attempt, and extra holds the seats for which it has.
 	isExtra bool
 	extra   seat.Set
+	// paidCount counts the failovers that the budget has paid for.
+	paidCount int
 	// costlyFailoverAge is the age of a costly call at which its next attempt may start.
 	costlyFailoverAge time.Duration
 	// overloadedCount counts the Overloaded answers to a write since its last response.
@@ -285,34 +287,10 @@ func (e *execution[Response]) startAttempts() {
 	}
 }
 
-// markLateAttempts stops counting on the attempts in flight, which makes startAttempts replace them, if the budget
-// allows it. Its probes tell a slow group from one that is down, and show the next failover a member that answers.
-func (e *execution[Response]) markLateAttempts() {
-	isEarly := e.IsCostly && e.responseCount == 0 && time.Since(e.startTime) < e.costlyFailoverAge
-	if !isEarly {
-		e.costlyFailoverAge = 2 * time.Since(e.startTime)
-	}
-	for index := range (e.running &^ e.late).All() {
-		if isEarly && !e.ignoresProbes(index) {
-			continue
-		}
-		if e.budget.TakeFailover() || e.NeedsOtherGroups && e.ignoresProbes(index) && e.router.GetBudget(e.Group).TakeFailover() {
-			e.late, e.isExtra = e.late.With(index), true
-		}
-	}
-	e.probeMembers()
-	e.failoverTimer.Reset(failoverDelay)
-}
-
 func (e *execution[Response]) probeMembers() {
 	for _, node := range e.listMembers() {
 		node.startProbe()
 	}
-}
-
-// ignoresProbes reports whether a member's delay is its own, and not that of another group. A distant member owes each answer for a round trip.
-func (e *execution[Response]) ignoresProbes(index seat.Index) bool {
-	return slices.ContainsFunc(e.listMembers(), func(node *Node) bool { return node.GetSeat() == index && node.getSilence(time.Now()) >= failoverDelay })
 }
 
 // handleResult reports whether the call has succeeded, or returns its final error.
@@ -340,6 +318,7 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 			e.timeoutFailure = failure
 		}
 	}
+	previous := e.failures[index]
 	e.failures[index] = failure
 	if e.throttle != nil && failure.Code == apierror.Overloaded {
 		e.throttle.recordRefusal(index)
@@ -350,6 +329,9 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 	if apierror.IsShardLost(failure) {
 		return false, e.confirmFailure(failure, e.countMatchingFailures(isShardLost))
 	}
+	if !e.IsWrite && e.recordMemberCause(node, failure, previous) {
+		return false, nil
+	}
 	switch failure.Code {
 	case apierror.Unavailable, apierror.NoQuorum:
 		if failure.Code == apierror.Unavailable || !e.NeedsOtherGroups {
@@ -357,7 +339,7 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 		}
 		// A member that reports NoQuorum has done work, unlike one that is down.
 		if failure.Code == apierror.NoQuorum && !e.IsWrite {
-			if e.isExtra = e.budget.TakeFailover(); !e.isExtra && e.running == 0 {
+			if e.isExtra = e.takeFailover(); !e.isExtra && e.running == 0 {
 				return false, failure
 			}
 		}
@@ -390,6 +372,8 @@ func (e *execution[Response]) confirmFailure(failure *apierror.Error, senderCoun
 	e.settled = nil
 	missingCount := seat.Threshold - senderCount
 	if missingCount <= 0 || e.OnlyNode != nil {
+		// The group has answered, and a client that gets only denials has no success to pay for their failovers.
+		e.budget.RefundAttempts(e.paidCount)
 		return failure
 	}
 	if e.Collect == nil {

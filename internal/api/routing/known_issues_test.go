@@ -12,7 +12,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // A member waits for a newer topology before it refuses a credential. Two such waits follow the failovers.
@@ -44,9 +43,7 @@ func TestRevokedCredentialIsUnauthenticatedBesidePausedMembers(t *testing.T) {
 					}
 					return sendDenied(ctx, node)
 				}})
-				testenv.ExpectFailure(t, "A revoked credential can get `no_quorum`", func(t require.TestingT) {
-					require.Equal(t, apierror.Unauthenticated, apierror.GetCode(err), "%v", err)
-				})
+				require.Equal(t, apierror.Unauthenticated, apierror.GetCode(err), "%v", err)
 			})
 		})
 	}

@@ -45,6 +45,8 @@ type Node struct {
 	// silentSince is nil unless the node has answered nothing since a probe at that time, or since a failure, whose time is zero.
 	silentSince atomic.Pointer[time.Time]
 	isProbing   atomic.Bool
+	// failureTime is nil, or that of the last error that had its cause in the node itself.
+	failureTime atomic.Pointer[time.Time]
 	// busyTime is nil unless the node has answered no request since it answered or dropped a handshake at that time.
 	busyTime atomic.Pointer[time.Time]
 	// awaitsHandshake is set from a TLS ClientHello until the next read from the node returns.

@@ -83,6 +83,13 @@ func (b *Budget) RecordSuccess(isExtraAttempt bool) {
 	if isExtraAttempt {
 		amount += attemptCost
 	}
+	b.addBalance(amount)
+}
+
+// RefundAttempts returns the cost of count extra attempts.
+func (b *Budget) RefundAttempts(count int) { b.addBalance(int64(count) * attemptCost) }
+
+func (b *Budget) addBalance(amount int64) {
 	b.change.Add(min(amount, (maxBalance-initialBalance)*attemptCost-b.change.Load()))
 }
 
