@@ -10,10 +10,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
-// An outage empties the budget. Afterwards the member that is asked first refuses, as one does that is catching up or cut off.
+// An outage empties the budget. Afterwards the member that is asked first refuses, as one does that is recovering or cut off.
 func TestStaleCoordinatorCausesNoRefusalAfterAnOutage(t *testing.T) {
 	for _, code := range []apierror.Code{apierror.NoQuorum, apierror.Overloaded} {
 		synctest.Test(t, func(t *testing.T) {
@@ -33,15 +32,14 @@ func TestStaleCoordinatorCausesNoRefusalAfterAnOutage(t *testing.T) {
 						return nil
 					}
 					stale = node
-					return apierror.New(code, "scripted")
+					return apierror.New(code, "scripted").WithMemberCause()
 				})
 			}
 			require.NoError(t, runBesideStaleMember())
 			for range 100 {
 				require.Error(t, runCall(func(*routing.Node) error { return apierror.New(apierror.NoQuorum, "scripted") }))
 			}
-			err := runBesideStaleMember()
-			testenv.ExpectFailure(t, "One member causes refusals after an outage", func(t require.TestingT) { require.NoError(t, err) })
+			require.NoError(t, runBesideStaleMember())
 		})
 	}
 }
