@@ -23,3 +23,28 @@ The wire version stays 4. A coordinator of 82e9f125 ignores the payload, and a m
 The rule of 300 ms stays for aborts and epochs, which state no reason, and so does the rule for requests that an outage has shed.
 
 **Tests.** `TestSigningWithALostShardNamesTheCause` was an expected failure. `policy/reason_test.go` has the table above.
+
+## Members as coordinators
+
+**How it showed.** The independent check found both. After an outage had emptied its retry budget, an SDK returned the refusal of one member that was cut off, although 4 others signed.
+A revoked credential got `no_quorum` or `overloaded` beside paused members.
+
+**Causes.** The budget paid for leaving any member, whatever its reason. Only successes refilled it, so denials drained it. And a call asked for the 3 confirmations of a denial only after the first answer, which was too late at a round trip of 290 ms.
+
+**Fix**, in `routing/failover.go`:
+
+- A member that was paused, or is or was without 3 peers, says so in its refusal, whose code stays. Leaving it is free, unless 4 members have failed within 0.5 s.
+- Leaving a late member that ignores probes, or tells them that it is not in service, is free while at most 3 do. That replaces the rule by which calls between groups borrowed from the other budget.
+- A confirmed denial refunds its failovers.
+- After half of its timeout without any answer, a call asks 3 responsive members at once, within the budget.
+
+**Cost.** In an outage a call can get the refusals of all 3 surviving members instead of one. A call to a slow group makes its sixth attempt after 0.9 s instead of 1.5 s.
+Members of 82e9f125 state no reason in a refusal, so only their probes help.
+
+| rejected | why |
+| --- | --- |
+| Such a member answers `unavailable`, which is already free | It cannot tell that it is cut off from an outage. Each call would then repeat at the survivors until its timeout, and a client without an SDK would get a false code. |
+| Every refusal selects a second member | That doubles the load of an outage. |
+
+**Tests.** `TestRevokedCredentialIsUnauthenticatedBesidePausedMembers` and `TestStaleCoordinatorCausesNoRefusalAfterAnOutage` were expected failures; the latter [now states the reason](test-changes.md).
+`TestCallWithoutABudgetLeavesMembersThatAreNotInService` failed before.
