@@ -1,36 +1,39 @@
 package client_test
 
 import (
-	"crypto/ed25519"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
 )
 
-// The test makes the calls of TypeScript's createKey with newOwnerSigner. Another agent sends the creation, and repeats it.
-func TestSignedCreationSucceedsBesideAStoppedGroup(t *testing.T) {
-	cluster, sdk := startCluster(t, 2)
-	for _, node := range cluster.Nodes[seat.Count:] {
-		node.SetFaults(apitest.Faults{IsWiped: true, Err: apierror.New(apierror.NoQuorum, "3 members are voting")})
+// The log of the first home applies the creation, but each member reports that it has no quorum.
+func TestCreationKeepsItsHomeAfterAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	var mutex sync.Mutex
+	var homes []uint16
+	cluster := apitest.StartCluster(t, 2, interceptRequests(func(request *auth.Request) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if request.Operation != auth.CreateKey {
+			return nil
+		} else if homes = append(homes, *request.HomeGroup); *request.HomeGroup == homes[0] {
+			return apierror.New(apierror.NoQuorum, "3 members are voting")
+		}
+		return nil
+	}))
+	_, err := cluster.NewClient(client.Options{}).CreateKey(t.Context(), client.Ed25519, client.CreateOptions{})
+	require.Error(t, err)
+	require.False(t, client.IsRejected(err))
+	mutex.Lock()
+	defer mutex.Unlock()
+	for _, home := range homes {
+		require.Equal(t, homes[0], home)
 	}
-	agent, owner := sdk.NewAgent(1), apitest.DeriveKey("owner")
-	creator := cluster.NewClient(client.Options{}).NewAgent(1)
-	for range 16 {
-		message := &dilmunv1.CreateKeysRequest{Scheme: client.Ed25519.String(), Count: 1, Owner: owner[ed25519.SeedSize:], OwnerType: string(client.OwnerEd25519)}
-		draft, err := agent.BuildStatement(t.Context(), &dilmunv1.BuildStatementRequest{Request: &dilmunv1.BuildStatementRequest_CreateKeys{CreateKeys: message}})
-		require.NoError(t, err)
-		message.Authorization = draft.GetAuthorization()
-		message.Authorization.NewOwnerSignatures = [][]byte{ed25519.Sign(owner, []byte(draft.GetStatement()))}
-		created, err := creator.CreateKeys(t.Context(), message)
-		require.NoError(t, err)
-		repeated, err := agent.CreateKeys(t.Context(), message)
-		require.NoError(t, err)
-		require.Equal(t, created.GetKeys()[0].GetKeyId(), repeated.GetKeys()[0].GetKeyId())
-	}
+	require.LessOrEqual(t, cluster.Groups[0].CountKeys()+cluster.Groups[1].CountKeys(), 1)
 }
