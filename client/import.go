@@ -133,7 +133,8 @@ func (c *Client) ImportKey(ctx context.Context, input ImportInput) (*Key, error)
 // ImportKeys stores existing keys, which keep their public keys and addresses. No server learns them. It needs the
 // role import, and a group whose 7 members all run. It returns one result per key. After an error or
 // a crash some keys may exist; repeat the call, which returns those and imports the others.
-// Concurrent calls share their requests. One beyond 4,096 keys in progress per group gets CodeOverloaded at once; a call has at most 3,072.
+// Concurrent calls share their requests. Beyond 1,024 calls, or 4,096 keys in progress per group, one gets CodeOverloaded
+// at once. A call has at most 3,072 keys in progress per group.
 func (c *Client) ImportKeys(ctx context.Context, imports []*Import, options ImportOptions) ([]ImportResult, error) {
 	release, err := c.admitImport(len(imports))
 	if err != nil {
@@ -157,7 +158,7 @@ func (c *Client) importAdmitted(ctx context.Context, imports []*Import, options 
 		options.OnProgress = func(_ int, batch []ImportResult) { results = append(results, batch...) }
 	}
 	options.StallTimeout = cmp.Or(options.StallTimeout, batchRetryTimeout)
-	if err := newImporter(c, options).importAll(ctx, imports); err != nil {
+	if err := newImporter(c, options, len(imports)).importAll(ctx, imports); err != nil {
 		return nil, apierror.SetOutcome(err, apierror.OutcomeUnknown)
 	}
 	return results, nil

@@ -31,6 +31,8 @@ type importer struct {
 	client    *Client
 	options   ImportOptions
 	namespace string
+	// isBulk is true if the keys do not fit into one call.
+	isBulk bool
 	// hasOnlyNewKeys is true from a batch that created all its keys until a key is not created. It only saves lookups.
 	hasOnlyNewKeys atomic.Bool
 	// hasOutage is true once a key has waited the whole stall timeout for a quorum. No later key waits for one.
@@ -39,8 +41,8 @@ type importer struct {
 	progressTime atomic.Pointer[time.Time]
 }
 
-func newImporter(c *Client, options ImportOptions) *importer {
-	m := &importer{client: c, options: options, namespace: c.GetNamespace()}
+func newImporter(c *Client, options ImportOptions, keyCount int) *importer {
+	m := &importer{client: c, options: options, namespace: c.GetNamespace(), isBulk: keyCount > apiwire.MaxImportCount}
 	m.recordProgress()
 	return m
 }
@@ -246,7 +248,7 @@ func (m *importer) takeMask(ctx context.Context, input *Import) (reservedMask, e
 	for {
 		var firstErr error
 		for offset := range len(current.Groups) {
-			mask, err := m.client.getMaskPool(uint16((int(preferred)+offset)%len(current.Groups)), input.scheme).takeMask(ctx)
+			mask, err := m.client.getMaskPool(uint16((int(preferred)+offset)%len(current.Groups)), input.scheme).takeMask(ctx, m.isBulk)
 			if err == nil || ctx.Err() != nil || !apierror.GetCode(err).IsRetryable() {
 				return mask, err
 			}

@@ -39,9 +39,10 @@ type importQueue struct {
 	topologyPoll rate.Sometimes
 
 	mutex sync.Mutex
-	// waiting maps auth.Request.FindOnly to the requests of that kind. The kinds alternate, so a key is stored soon after its lookup.
-	waiting                  map[bool][]*queuedImport
-	wasLookup, isDispatching bool
+	// waiting is indexed by queuedImport.getClass. The classes take turns, so a key is stored soon after its lookup, and a small import waits for no bulk import.
+	waiting       [importClassCount][]*queuedImport
+	nextClass     int
+	isDispatching bool
 }
 
 // queuedImport is one attempt of a creation or lookup.
@@ -59,10 +60,23 @@ type queuedImport struct {
 	callSize int
 }
 
+const importClassCount = 4
+
+// getClass separates lookups from creations, which share no call, and bulk imports from others.
+func (r *queuedImport) getClass() (class int) {
+	if r.body.FindOnly {
+		class++
+	}
+	if r.importer.isBulk {
+		class += 2
+	}
+	return class
+}
+
 func newImportQueue(c *Client, group uint16) *importQueue {
 	return &importQueue{
 		client: c, group: group, running: semaphore.NewWeighted(maxRunningImportCount), tokens: rate.NewLimiter(0, 0),
-		topologyPoll: rate.Sometimes{Interval: rateLimitPollInterval}, waiting: map[bool][]*queuedImport{},
+		topologyPoll: rate.Sometimes{Interval: rateLimitPollInterval},
 	}
 }
 
@@ -73,13 +87,13 @@ func (q *importQueue) waitForAnswer(ctx context.Context, request *queuedImport) 
 	}
 	request.done = make(chan struct{})
 	q.mutex.Lock()
-	waiting := q.waiting[request.body.FindOnly]
+	waiting := q.waiting[request.getClass()]
 	if len(waiting) == cap(waiting) {
 		// Only the requests of callers that still wait make the queue grow.
 		waiting = slices.DeleteFunc(waiting, func(other *queuedImport) bool { return other.isTaken.Load() })
 		waiting = slices.Grow(waiting, len(waiting))
 	}
-	if q.waiting[request.body.FindOnly] = append(waiting, request); !q.isDispatching {
+	if q.waiting[request.getClass()] = append(waiting, request); !q.isDispatching {
 		q.isDispatching = true
 		go q.dispatchCalls()
 	}
@@ -156,20 +170,20 @@ func (q *importQueue) pollRateLimit() (isPolled bool) {
 	return isPolled
 }
 
-// takeRequests returns the oldest requests of one kind whose callers still wait. If there are none, the next request starts dispatchCalls again.
+// takeRequests returns the oldest requests of one class whose callers still wait. If there are none, the next request starts dispatchCalls again.
 func (q *importQueue) takeRequests(callSize int) (requests []*queuedImport, isFull bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, isLookup := range []bool{!q.wasLookup, q.wasLookup} {
-		waiting := q.waiting[isLookup]
+	for range importClassCount {
+		class := q.nextClass
+		waiting := q.waiting[class]
 		for len(waiting) > 0 && len(requests) < min(callSize, waiting[0].maxCallSize) {
 			if request := waiting[0]; !request.isTaken.Swap(true) {
 				requests, callSize = append(requests, request), min(callSize, request.maxCallSize)
 			}
 			waiting[0], waiting = nil, waiting[1:]
 		}
-		if q.waiting[isLookup] = waiting; len(requests) > 0 {
-			q.wasLookup = isLookup
+		if q.waiting[class], q.nextClass = waiting, (class+1)%importClassCount; len(requests) > 0 {
 			return requests, len(waiting) > 0 || len(requests) == callSize
 		}
 	}

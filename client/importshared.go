@@ -11,13 +11,15 @@ import (
 const (
 	// maxAdmittedImportCount keys per group are in progress in one client. That is one bulk import, and a batch of others.
 	maxAdmittedImportCount = (maxImportBatchCount + 1) * importBatchSize
-	importRetryAfter       = time.Second
+	// maxImportCallCount bounds the wait of a small import, and the memory that waiting calls take in the agent.
+	maxImportCallCount = 1024
+	importRetryAfter   = time.Second
 )
 
 // sharedImports is what the calls of ImportKeys on one session share. Its zero value is ready for use.
 type sharedImports struct {
-	mutex    sync.Mutex
-	keyCount int
+	mutex               sync.Mutex
+	keyCount, callCount int
 	// queues maps a group to its *importQueue, and pools a maskSource to its *maskPool.
 	queues, pools sync.Map
 }
@@ -33,15 +35,15 @@ func (c *Client) admitImport(inputCount int) (release func(), err error) {
 	count := min(inputCount, maxImportBatchCount*importBatchSize*groupCount)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if limit := maxAdmittedImportCount * groupCount; s.keyCount+count > limit {
-		return nil, apierror.NewOverloaded(importRetryAfter, "this client is importing %d keys, and %d more would exceed its limit of %d",
-			s.keyCount, count, limit).WithOutcome(apierror.OutcomeRejected)
+	if limit := maxAdmittedImportCount * groupCount; s.keyCount+count > limit || s.callCount == maxImportCallCount {
+		return nil, apierror.NewOverloaded(importRetryAfter, "this client is importing %d keys in %d calls, and another with %d would exceed its limit of %d keys in %d calls",
+			s.keyCount, s.callCount, count, limit, maxImportCallCount).WithOutcome(apierror.OutcomeRejected)
 	}
-	s.keyCount += count
+	s.keyCount, s.callCount = s.keyCount+count, s.callCount+1
 	return func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.keyCount -= count
+		s.keyCount, s.callCount = s.keyCount-count, s.callCount-1
 	}, nil
 }
 

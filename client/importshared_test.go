@@ -191,3 +191,37 @@ func TestLaterImportUsesTheUnsentSlotsOfAnAbandonedOne(t *testing.T) {
 	defer ledger.mutex.Unlock()
 	require.Less(t, ledger.slotCount, uint32(abandonedCount+laterCount))
 }
+
+// The bulk import needs 16 rounds of 192 lookups, and the nodes hold the first until the small import has had time to join the queue.
+func TestSmallImportWaitsForNoBulkImport(t *testing.T) {
+	t.Parallel()
+	const bulkCount = 3072
+	var mutex sync.Mutex
+	earlierLabels, hasSmallImport := map[string]bool{}, false
+	hasStarted, isReleased := make(chan struct{}), make(chan struct{})
+	reportStart := sync.OnceFunc(func() { close(hasStarted) })
+	sdk := startImportCluster(t, 1, func(_ context.Context, _ int, request *auth.Request) error {
+		reportStart()
+		<-isReleased
+		mutex.Lock()
+		defer mutex.Unlock()
+		if hasSmallImport = hasSmallImport || request.Label == "user-0"; !hasSmallImport {
+			earlierLabels[request.Label] = true
+		}
+		return errUsedLabel
+	}).NewClient(longTimeout)
+	imports := parseImports(t, bulkCount+1)
+	ctx, leave := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer leave()
+	running.Go(func() { _, _ = sdk.ImportKeys(ctx, imports[1:], client.ImportOptions{}) })
+	<-hasStarted
+	time.Sleep(200 * time.Millisecond) // The other keys join the queue.
+	time.AfterFunc(500*time.Millisecond, func() { close(isReleased) })
+	_, err := sdk.ImportKeys(ctx, imports[:1], client.ImportOptions{})
+	require.NoError(t, err)
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.Less(t, len(earlierLabels), bulkCount/2)
+}

@@ -32,8 +32,10 @@ type maskPool struct {
 
 	mutex sync.Mutex
 	masks []reservedMask
-	// waiters holds a chan maskResult for each key, and is empty unless masks is.
-	waiters list.List
+	// waiters and bulkWaiters hold a chan maskResult for each key, and are empty unless masks is.
+	// They take turns.
+	waiters, bulkWaiters list.List
+	wasBulk              bool
 	// cancelAttempt is nil unless fillPool runs.
 	cancelAttempt context.CancelFunc
 
@@ -55,11 +57,11 @@ type maskResult struct {
 }
 
 // takeMask returns a mask that no tweak has used, or the error of the next failed attempt.
-func (p *maskPool) takeMask(ctx context.Context) (reservedMask, error) {
+func (p *maskPool) takeMask(ctx context.Context, isBulk bool) (reservedMask, error) {
 	results := make(chan maskResult, 1)
 	p.mutex.Lock()
-	element := p.waiters.PushBack(results)
-	if p.distributeMasks(); p.waiters.Len() > 0 && p.cancelAttempt == nil {
+	element := p.getWaiters(isBulk).PushBack(results)
+	if p.distributeMasks(); p.countWaiters() > 0 && p.cancelAttempt == nil {
 		p.cancelAttempt = func() {}
 		go p.fillPool()
 	}
@@ -70,7 +72,7 @@ func (p *maskPool) takeMask(ctx context.Context) (reservedMask, error) {
 	case <-ctx.Done():
 	}
 	p.mutex.Lock()
-	if p.waiters.Remove(element); p.waiters.Len() == 0 && p.cancelAttempt != nil {
+	if p.getWaiters(isBulk).Remove(element); p.countWaiters() == 0 && p.cancelAttempt != nil {
 		p.cancelAttempt()
 	}
 	p.mutex.Unlock()
@@ -100,7 +102,7 @@ func (p *maskPool) appendMask(mask reservedMask) {
 }
 
 func (p *maskPool) distributeMasks() {
-	for now := time.Now(); len(p.masks) > 0 && p.waiters.Len() > 0; p.masks = p.masks[1:] {
+	for now := time.Now(); len(p.masks) > 0 && p.countWaiters() > 0; p.masks = p.masks[1:] {
 		if now.Before(p.masks[0].expiresAt) {
 			p.answerWaiter(maskResult{mask: p.masks[0]})
 		}
@@ -108,15 +110,28 @@ func (p *maskPool) distributeMasks() {
 	}
 }
 
+func (p *maskPool) getWaiters(isBulk bool) *list.List {
+	if isBulk {
+		return &p.bulkWaiters
+	}
+	return &p.waiters
+}
+
+func (p *maskPool) countWaiters() int { return p.waiters.Len() + p.bulkWaiters.Len() }
+
 func (p *maskPool) answerWaiter(result maskResult) {
-	p.waiters.Remove(p.waiters.Front()).(chan maskResult) <- result
+	if p.getWaiters(!p.wasBulk).Len() > 0 {
+		p.wasBulk = !p.wasBulk
+	}
+	waiters := p.getWaiters(p.wasBulk)
+	waiters.Remove(waiters.Front()).(chan maskResult) <- result
 }
 
 // fillPool runs until no key waits.
 func (p *maskPool) fillPool() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for p.waiters.Len() > 0 {
+	for p.countWaiters() > 0 {
 		ctx, cancel := context.WithCancel(context.Background())
 		p.cancelAttempt = cancel
 		p.mutex.Unlock()
@@ -127,18 +142,12 @@ func (p *maskPool) fillPool() {
 		}
 		clear(masks)
 		p.distributeMasks()
-		for err != nil && ctx.Err() == nil && p.waiters.Len() > 0 {
+		for err != nil && ctx.Err() == nil && p.countWaiters() > 0 {
 			p.answerWaiter(maskResult{err: err})
 		}
 		cancel()
 	}
 	p.cancelAttempt = nil
-}
-
-func (p *maskPool) countWaiters() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.waiters.Len()
 }
 
 // reserveMasks makes one attempt. The group may have applied a failed reservation, so the next attempt repeats it.
@@ -150,7 +159,10 @@ func (p *maskPool) reserveMasks(ctx context.Context) (_ []importshare.Mask, sign
 		}
 		p.queue.waitForTokens(reservationTokenCount)
 		if p.pending == nil || time.Since(p.pending.createdAt) > reservationLifetime {
-			p.pending = newReservation(p.queue.client, p.queue.group, p.scheme, min(max(p.countWaiters(), 1), auth.MaxCreateCount), minShard)
+			p.mutex.Lock()
+			count := min(max(p.countWaiters(), 1), auth.MaxCreateCount)
+			p.mutex.Unlock()
+			p.pending = newReservation(p.queue.client, p.queue.group, p.scheme, count, minShard)
 		}
 		attempted := p.pending
 		masks, err := attempted.fetchMasks(ctx)
