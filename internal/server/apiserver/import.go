@@ -77,6 +77,10 @@ func (s *Server) createImports(ctx context.Context, requests []*auth.Request) (*
 
 // createImport returns an error only if another attempt may give a result.
 func (s *Server) createImport(ctx context.Context, request *auth.Request) (*dilmunv1.CreateImportResult, error) {
+	// Only the slot's group can store the key. It asks the home in batches, while this one would pass each key by itself.
+	if !request.FindOnly && request.Group != s.group && int(request.Group) < len(s.config.Backend.GetTopology().Groups) {
+		return &dilmunv1.CreateImportResult{Group: uint32(request.Group)}, nil
+	}
 	response, err := s.placement.CreateKeys(context.WithValue(ctx, returnsRecordsKey{}, true), request, true)
 	if err != nil && !apierror.IsRejected(err) && apiwire.DecodeError(err).Code.IsRetryable() {
 		return nil, err

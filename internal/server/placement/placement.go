@@ -181,7 +181,12 @@ func (s *Service) followRoute(ctx context.Context, request *auth.Request, route 
 			err = referralError{last.route.Group}
 		}
 		if err == nil {
-			last, err = s.runStep(ctx, request.WithStepOptions(auth.StepOptions{IsTentative: max(stepCount, referralCount) < maxPassCount}), last.route, isDirect)
+			run, next := s.runStep, last.route
+			if request.Import != nil && stepCount == 0 && request.Group == s.config.Group && next.Group != s.config.Group {
+				// The home of a new label can only pass it to the slot's group.
+				run, next.NextGroup = s.passName, request.Group
+			}
+			last, err = run(ctx, request.WithStepOptions(auth.StepOptions{IsTentative: max(stepCount, referralCount) < maxPassCount}), next, isDirect)
 		}
 		if err != nil {
 			return nil, err
