@@ -19,10 +19,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/server/apiserver"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
-// callCounter counts the calls that reach the log of group 1.
+// callCounter counts the calls that bring a creation to a log.
 type callCounter struct {
 	mutex sync.Mutex
 	// calls is keyed by the channel that ends a call, which its steps share.
@@ -36,9 +35,7 @@ func (c *callCounter) countCalls() int {
 }
 
 func (c *callCounter) wrapBackend(config *apiserver.Config) {
-	if config.Node >= seat.Count {
-		config.Backend = countedBackend{config.Backend, c}
-	}
+	config.Backend = countedBackend{config.Backend, c}
 }
 
 type countedBackend struct {
@@ -48,7 +45,9 @@ type countedBackend struct {
 
 func (b countedBackend) Submit(ctx context.Context, request *auth.Request) (member.Reply, error) {
 	b.mutex.Lock()
-	b.calls[ctx.Done()] = true
+	if request.Operation == auth.CreateKey {
+		b.calls[ctx.Done()] = true
+	}
 	b.mutex.Unlock()
 	return b.Backend.Submit(ctx, request)
 }
@@ -60,7 +59,7 @@ func TestImportCallPassesToAnotherGroupAsOneBatch(t *testing.T) {
 	cluster := apitest.StartCluster(t, 2, counter.wrapBackend)
 	cluster.PublishTopology(func(next *topology.Topology) { next.Credentials[0].IsImporter = true })
 	message := &dilmunv1.CreateImportsRequest{}
-	for i := 0; len(message.Creations) < 16; i++ {
+	for i := 0; len(message.Creations) < apiwire.MaxImportCount; i++ {
 		request := &auth.Request{
 			Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, BatchSize: 1, Label: fmt.Sprint("user-", i), Group: 1, HasGroup: true,
 			RequestID: fmt.Sprint(auth.GeneratedIDPrefix, i), ExpiresAtMS: time.Now().Add(auth.MaxLifetime / 2).UnixMilli(),
@@ -70,10 +69,18 @@ func TestImportCallPassesToAnotherGroupAsOneBatch(t *testing.T) {
 			message.Creations = append(message.Creations, apiwire.EncodeCreateKeys(request))
 		}
 	}
-	service := dilmunv1connect.NewImportServiceClient(newHTTPClient(t, cluster, 0, true), "https://"+cluster.Nodes[0].Address)
-	_, err := service.CreateImports(t.Context(), message)
-	testenv.ExpectFailure(t, "A bulk import overloads a fleet that has grown", func(t require.TestingT) {
+	createImports := func(node int) []*dilmunv1.CreateImportResult {
+		response, err := dilmunv1connect.NewImportServiceClient(newHTTPClient(t, cluster, node, true), "https://"+cluster.Nodes[node].Address).CreateImports(t.Context(), message)
 		require.NoError(t, err)
-		require.LessOrEqual(t, counter.countCalls(), seat.Count)
-	})
+		return response.GetResults()
+	}
+	for _, result := range createImports(0) {
+		require.EqualValues(t, 1, result.GetGroup())
+	}
+	require.Zero(t, counter.countCalls(), "the home only refers to group 1")
+	for _, result := range createImports(seat.Count) {
+		require.NotNil(t, result.GetKey(), result.GetErrorMessage())
+	}
+	// Each batch reaches at least 4 members of the home.
+	require.Less(t, counter.countCalls(), len(message.Creations))
 }
