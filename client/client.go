@@ -99,8 +99,8 @@ type session struct {
 	imports          sharedImports
 	affinities       affinities
 	defaultNamespace defaultNamespace
-	// lookupQueues maps a group to its *lookupQueue.
-	lookupQueues sync.Map
+	// requestQueues maps a requestQueueID to its *requestQueue.
+	requestQueues sync.Map
 }
 
 // New returns a client for the cluster in profile. It uses the network only if

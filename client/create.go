@@ -308,7 +308,10 @@ func (c *creation) fetchBatch(ctx context.Context, request auth.Request) ([]Key,
 	group := request.GetHomeGroup(c.client.topology.Load().Topology)
 	for step := range uint32(auth.MaxRouteStep) {
 		start := time.Now()
-		keys, err := c.fetchInTurn(routing.WithReferralCount(ctx, int(step)), request.WithRoute(auth.Route{Group: group, Step: step}))
+		routed := request.WithRoute(auth.Route{Group: group, Step: step})
+		keys, err := runInTurn(ctx, c.client, routed, func(timed *Client) ([]Key, error) {
+			return (&creation{client: timed}).fetchFromGroup(routing.WithReferralCount(ctx, int(step)), routed)
+		})
 		referral, isReferred := errors.AsType[groupReferral](err)
 		if !isReferred {
 			return keys, err

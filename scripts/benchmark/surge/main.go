@@ -49,8 +49,12 @@ func bindSDK(sdk *client.Client) operations {
 		},
 		disableKey: func(ctx context.Context, id string) error { return getError(sdk.DisableKey(ctx, id)) },
 		enableKey:  func(ctx context.Context, id string) error { return getError(sdk.EnableKey(ctx, id)) },
-		findKey:    func(ctx context.Context, label string) error { return getError(sdk.FindKey(ctx, client.Ed25519, label)) },
-		listKeys:   func(ctx context.Context) error { return getError(sdk.ListKeys(ctx, client.ListOptions{PageSize: pageSize})) },
+		findKey: func(ctx context.Context, label string) error {
+			return getError(sdk.FindKey(ctx, client.Ed25519, label))
+		},
+		listKeys: func(ctx context.Context) error {
+			return getError(sdk.ListKeys(ctx, client.ListOptions{PageSize: pageSize}))
+		},
 	}
 }
 
@@ -73,7 +77,9 @@ func bindAgent(socket string) operations {
 		findKey: func(ctx context.Context, label string) error {
 			return getError(keys.CreateKeys(ctx, &dilmunv1.CreateKeysRequest{Scheme: scheme, Count: 1, Label: label, FindOnly: true}))
 		},
-		listKeys: func(ctx context.Context) error { return getError(keys.ListKeys(ctx, &dilmunv1.ListKeysRequest{Count: pageSize})) },
+		listKeys: func(ctx context.Context) error {
+			return getError(keys.ListKeys(ctx, &dilmunv1.ListKeysRequest{Count: pageSize}))
+		},
 	}
 }
 
@@ -200,7 +206,7 @@ func main() {
 	if l.send == nil {
 		log.Fatalf("the operation is %q, expected signup, batch, change, lookup or list", flag.Arg(0))
 	}
-	capacity := max(l.measureCapacity(32), l.measureCapacity(128))
+	capacity := max(l.measureCapacity(32), l.measureCapacity(256))
 	fmt.Fprintln(os.Stderr, "surge")
 	start := time.Now()
 	end := start.Add(surgeTime)

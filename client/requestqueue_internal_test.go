@@ -10,16 +10,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
+
+func runLookup(t *testing.T, queue *requestQueue, timeout time.Duration, send func()) {
+	queue.runRequest(t.Context(), keyid.ID{}, timeout, func() (showsLoad bool) {
+		send()
+		return true
+	})
+}
 
 // 20 clients offer 1,000 lookups per second to a group that answers 200, in order of arrival.
 func TestClientsOfAnOverloadedGroupGetTimelyAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clientCount, timeout, serviceTime = 20, routing.DefaultQuorumTimeout, 5 * time.Millisecond
-		var queues []*lookupQueue
+		var queues []*requestQueue
 		for range clientCount {
-			queues = append(queues, newLookupQueue())
+			queues = append(queues, newRequestQueue(lateReadDuration))
 		}
 		group := make(chan struct{}, 1)
 		var lookups sync.WaitGroup
@@ -27,7 +35,7 @@ func TestClientsOfAnOverloadedGroupGetTimelyAnswers(t *testing.T) {
 		for index := range 10_000 {
 			lookups.Go(func() {
 				start, isAnswered := time.Now(), false
-				queues[index%clientCount].runLookup(t.Context(), timeout, func() {
+				runLookup(t, queues[index%clientCount], timeout, func() {
 					select {
 					case group <- struct{}{}:
 						time.Sleep(serviceTime)
@@ -50,10 +58,10 @@ func TestClientsOfAnOverloadedGroupGetTimelyAnswers(t *testing.T) {
 
 		// Neither the flood nor a lone late lookup limits a later burst.
 		time.Sleep(admission.RequestTimeout)
-		queues[0].runLookup(t.Context(), timeout, func() { time.Sleep(time.Second) })
+		runLookup(t, queues[0], timeout, func() { time.Sleep(time.Second) })
 		start := time.Now()
-		for range maxLookupCount {
-			lookups.Go(func() { queues[0].runLookup(t.Context(), timeout, func() { time.Sleep(serviceTime) }) })
+		for range maxRunningCount {
+			lookups.Go(func() { runLookup(t, queues[0], timeout, func() { time.Sleep(serviceTime) }) })
 		}
 		lookups.Wait()
 		require.Equal(t, serviceTime, time.Since(start))

@@ -1,0 +1,59 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+)
+
+// The flood exceeds what a client runs and queues, and the test ends before any timeout.
+func TestClientRefusesTheExcessOfAFloodOfAnyRequest(t *testing.T) {
+	const requestCount = admission.MaxWaitingCount + 300
+	var isStalled atomic.Bool
+	cluster := startImportCluster(t, 1, func(ctx context.Context, _ int, _ *auth.Request) error {
+		if isStalled.Load() {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	})
+	sdk := cluster.NewClient(client.Options{Timeout: time.Minute})
+	key, err := sdk.CreateKey(t.Context(), client.Ed25519, client.CreateOptions{})
+	require.NoError(t, err)
+	isStalled.Store(true)
+	for name, send := range map[string]func(context.Context, int) (any, error){
+		"sign-up": func(ctx context.Context, index int) (any, error) {
+			return sdk.CreateKey(ctx, client.Ed25519, client.CreateOptions{Label: fmt.Sprint("user-", index)})
+		},
+		"change": func(ctx context.Context, _ int) (any, error) { return sdk.DisableKey(ctx, key.ID) },
+		"list":   func(ctx context.Context, _ int) (any, error) { return sdk.ListKeys(ctx, client.ListOptions{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			timeoutCtx, cancelTimeout := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancelTimeout()
+			ctx, cancel := context.WithCancelCause(timeoutCtx)
+			defer cancel(nil)
+			var requests sync.WaitGroup
+			for index := range requestCount {
+				requests.Go(func() {
+					_, err := send(ctx, index)
+					cancel(err)
+				})
+			}
+			requests.Wait()
+			refusal, isRefusal := errors.AsType[*client.Error](context.Cause(ctx))
+			require.True(t, isRefusal, context.Cause(ctx))
+			require.Equal(t, client.CodeOverloaded, refusal.Code)
+			require.Contains(t, refusal.Message, "of this client")
+		})
+	}
+}
