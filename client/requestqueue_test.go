@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,28 +12,24 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
 // The flood exceeds what a client runs and queues, and the test ends before any timeout.
 func TestClientRefusesTheExcessOfAFloodOfAnyRequest(t *testing.T) {
 	const requestCount = admission.MaxWaitingCount + 300
-	var isStalled atomic.Bool
 	cluster := startImportCluster(t, 1, func(ctx context.Context, _ int, _ *auth.Request) error {
-		if isStalled.Load() {
-			<-ctx.Done()
-		}
+		<-ctx.Done()
 		return ctx.Err()
 	})
 	sdk := cluster.NewClient(client.Options{Timeout: time.Minute})
-	key, err := sdk.CreateKey(t.Context(), client.Ed25519, client.CreateOptions{})
-	require.NoError(t, err)
-	isStalled.Store(true)
+	keyID := keyid.New(0, 0, 0, keyid.Ed25519, make([]byte, 32)).String()
 	for name, send := range map[string]func(context.Context, int) (any, error){
 		"sign-up": func(ctx context.Context, index int) (any, error) {
 			return sdk.CreateKey(ctx, client.Ed25519, client.CreateOptions{Label: fmt.Sprint("user-", index)})
 		},
-		"change": func(ctx context.Context, _ int) (any, error) { return sdk.DisableKey(ctx, key.ID) },
+		"change": func(ctx context.Context, _ int) (any, error) { return sdk.DisableKey(ctx, keyID) },
 		"list":   func(ctx context.Context, _ int) (any, error) { return sdk.ListKeys(ctx, client.ListOptions{}) },
 	} {
 		t.Run(name, func(t *testing.T) {
