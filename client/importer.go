@@ -222,15 +222,18 @@ func (m *importer) createKey(ctx context.Context, input *Import) (result ImportR
 	if err != nil {
 		return result, false, err
 	}
-	defer mask.Secret.Erase()
 	body := input.buildRequest(m.namespace)
 	body.Group, body.HasGroup, body.CredentialID, body.RequestID = mask.group, true, m.client.credentialID, auth.GeneratedIDPrefix+rand.Text()
 	body.Import.Shard, body.Import.Slot, body.Import.Origin = mask.Shard, mask.Slot, auth.ImportOrigin(input.secret.Origin)
-	body.Import.Tweak = new(new(curve.Scalar).Subtract(&input.secret.Scalar, &mask.Secret).Encode())[:]
+	var tweak curve.Scalar
+	body.Import.Tweak = new(tweak.Subtract(&input.secret.Scalar, &mask.Secret).Encode())[:]
+	tweak.Erase()
 	body.ProveImport(m.client.topology.Load().ClusterID, &input.secret.Scalar)
 	// The members of the slot's group ask the label's home.
 	result, isSent, err := m.sendRequest(ctx, input, &body, mask.group)
-	if !isSent {
+	if isSent {
+		mask.Secret.Erase()
+	} else {
 		clear(body.Import.Tweak)
 		m.client.getMaskPool(mask.group, input.scheme).returnMask(mask)
 	}
@@ -246,18 +249,20 @@ func (m *importer) takeMask(ctx context.Context, input *Import) (reservedMask, e
 	name, current := new(input.buildRequest(m.namespace)).HashID(), m.client.topology.Load()
 	preferred := name.SelectGroup(name.GetHomeGroup(current.Topology), current.CountHomeGroups(), len(current.Groups))
 	for {
-		var firstErr error
+		var cause error
 		for offset := range len(current.Groups) {
 			mask, err := m.client.getMaskPool(uint16((int(preferred)+offset)%len(current.Groups)), input.scheme).takeMask(ctx, m.isBulk)
 			if err == nil || ctx.Err() != nil || !apierror.GetCode(err).IsRetryable() {
 				return mask, err
 			}
 			// A busy group still has the reservation, so one in another group would take slots twice.
-			if firstErr = cmp.Or(firstErr, err); apierror.GetCode(err) == apierror.Overloaded {
+			if apierror.GetCode(err) == apierror.Overloaded {
+				cause = err
 				break
 			}
+			cause = cmp.Or(cause, err)
 		}
-		if err := m.waitForRetry(ctx, firstErr, reservationRetryDelay); err != nil {
+		if err := m.waitForRetry(ctx, cause, reservationRetryDelay); err != nil {
 			return reservedMask{}, err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +25,7 @@ const (
 
 // maskPool reserves the slots of one group and curve for all imports of a client. It has one reservation in flight, for the keys
 // that wait, and keeps the masks of those that have left for later ones. Each mask is in the pool or has one holder.
+// One that expires in the pool needs no erasure, because no tweak relates it to a key.
 type maskPool struct {
 	queue  *importQueue
 	scheme Scheme
@@ -45,8 +45,9 @@ type maskPool struct {
 	lastWasteTime time.Time
 }
 
+// reservedMask points to the only copy of its secret.
 type reservedMask struct {
-	importshare.Mask
+	*importshare.Mask
 	group     uint16
 	expiresAt time.Time
 }
@@ -88,17 +89,8 @@ func (p *maskPool) takeMask(ctx context.Context, isBulk bool) (reservedMask, err
 func (p *maskPool) returnMask(mask reservedMask) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.appendMask(mask)
-	p.distributeMasks()
-}
-
-// appendMask leaves no copy of a secret behind if the array grows.
-func (p *maskPool) appendMask(mask reservedMask) {
-	if old := p.masks; len(old) == cap(old) {
-		p.masks = slices.Grow(old, 1)
-		clear(old)
-	}
 	p.masks = append(p.masks, mask)
+	p.distributeMasks()
 }
 
 func (p *maskPool) distributeMasks() {
@@ -106,7 +98,6 @@ func (p *maskPool) distributeMasks() {
 		if now.Before(p.masks[0].expiresAt) {
 			p.answerWaiter(maskResult{mask: p.masks[0]})
 		}
-		p.masks[0] = reservedMask{}
 	}
 }
 
@@ -137,10 +128,9 @@ func (p *maskPool) fillPool() {
 		p.mutex.Unlock()
 		masks, signedAt, err := p.reserveMasks(ctx)
 		p.mutex.Lock()
-		for _, mask := range masks {
-			p.appendMask(reservedMask{mask, p.queue.group, signedAt.Add(maskLifetime)})
+		for i := range masks {
+			p.masks = append(p.masks, reservedMask{&masks[i], p.queue.group, signedAt.Add(maskLifetime)})
 		}
-		clear(masks)
 		p.distributeMasks()
 		for err != nil && ctx.Err() == nil && p.countWaiters() > 0 {
 			p.answerWaiter(maskResult{err: err})
