@@ -17,12 +17,12 @@ import (
 // MaxSessionLifetime bounds the time from Delegate to the expiry of its certificate.
 const MaxSessionLifetime = auth.MaxSessionLifetime
 
-// sessionMargin covers the age of a key's generation, from which members count MaxSessionLifetime, and the offset of the client's clock.
-const sessionMargin = auth.SessionBeaconPeriod + 5*time.Minute
+// sessionMargin covers the offset between the client's clock and those by which members apply MaxSessionLifetime.
+const sessionMargin = 5 * time.Minute
 
 // Delegate returns a certificate with which a session key signs in place of owner, until expiresAt or RevokeSessions. The session
 // key can change nothing. sessionPublicKey is a result of EncodeOwner for an Ed25519 or P-256 key. The call needs the role read, and stores nothing.
-// The certificate ends at least 55 minutes before MaxSessionLifetime has passed.
+// The certificate ends at least 5 minutes before MaxSessionLifetime has passed.
 func (c *Client) Delegate(ctx context.Context, keyID string, owner crypto.Signer, sessionPublicKey []byte, expiresAt time.Time) ([]byte, error) {
 	element, err := getSignerOwner(owner)
 	if err != nil {

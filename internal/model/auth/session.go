@@ -101,8 +101,6 @@ func (r *Request) getMaxOwnerSignatureSize() int {
 type SessionLimits struct {
 	// LastExpiryMS is the latest expiry that is not postdated.
 	LastExpiryMS int64
-	// EndMS is MaxSessionLifetime after the earliest time at which the owner can have signed.
-	EndMS int64
 	// PreviousGeneration holds, in PreviousSize bytes, the generation that the key had one beacon earlier. It is set only with HasPrevious.
 	PreviousGeneration [SessionGenerationSize]byte
 	PreviousSize       int

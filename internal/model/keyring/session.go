@@ -13,7 +13,7 @@ import (
 // An application chooses every field of a session certificate, so only a value that nobody knew earlier can date the
 // owner's signature. The log makes such a beacon in each auth.SessionBeaconPeriod, and a key's generation includes the newest.
 
-// maxBeaconCount beacons span auth.MaxSessionLifetime. A count is the limit, so that no wrong clock removes a beacon early.
+// maxBeaconCount keeps a beacon until its LastExpiryMS. A count is the limit, so that no wrong clock removes a beacon early.
 const maxBeaconCount = int(auth.MaxSessionLifetime/auth.SessionBeaconPeriod) + 2
 
 // SessionBeacon is the start of the log's hash after a tick.
@@ -69,7 +69,7 @@ func (k *Key) GetSessionGeneration() []byte {
 func (k *Key) FindSessionLimits(generation []byte) (limits auth.SessionLimits, isFound bool) {
 	plain, size := k.computePlainGeneration()
 	b, lifetimeMS := k.SessionBeacons, auth.MaxSessionLifetime.Milliseconds()
-	limits = auth.SessionLimits{LastExpiryMS: math.MaxInt64, EndMS: math.MaxInt64}
+	limits = auth.SessionLimits{LastExpiryMS: math.MaxInt64}
 	if isPlain := bytes.Equal(generation, plain[:size]); b == nil || len(generation) != len(plain) && !isPlain {
 		return limits, isPlain
 	} else if isPlain {
@@ -85,7 +85,6 @@ func (k *Key) FindSessionLimits(generation []byte) (limits auth.SessionLimits, i
 				// The owner may have signed a while after the record was read.
 				limits.LastExpiryMS = max(beacon.StartMS, b.Recent[i+1].StartMS) + auth.SessionBeaconPeriod.Milliseconds() + lifetimeMS
 			}
-			limits.EndMS = beacon.StartMS + lifetimeMS
 			if limits.PreviousGeneration, limits.PreviousSize, limits.HasPrevious = plain, size, true; i > 0 {
 				limits.PreviousSize = subtle.XORBytes(limits.PreviousGeneration[:], plain[:], b.Recent[i-1].Value[:])
 			}

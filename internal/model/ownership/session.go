@@ -64,10 +64,16 @@ func checkSessionLimits(certificate *auth.SessionCertificate, id keyid.ID, findL
 		return limits, newDenial("the session certificate expires at %d ms, more than 30 days after the node's clock %d ms", certificate.ExpiresAtMS, nowMS)
 	case !isCurrent:
 		return limits, newDenial("the sessions of key %v have ended since the certificate was made, or it is for another key; an owner must delegate again", id)
-	case certificate.ExpiresAtMS > limits.LastExpiryMS || nowMS >= limits.EndMS:
+	case certificate.ExpiresAtMS > limits.LastExpiryMS:
 		return limits, newDenial("the session certificate expires at %d ms, more than 30 days after key %v had its session_generation; an owner must delegate again, with the key's present record", certificate.ExpiresAtMS, id)
 	}
 	return limits, nil
+}
+
+// IsSignedByOwner reports whether a member of owner has signed certificate for the key id.
+func IsSignedByOwner(certificate *auth.SessionCertificate, clusterID string, id keyid.ID, owner auth.Owner) bool {
+	_, err := new(SessionVerifier).verifyCertificate(certificate, certificate.BuildStatement(clusterID, id), owner)
+	return err == nil
 }
 
 func (v *SessionVerifier) verifyCertificate(certificate *auth.SessionCertificate, statement []byte, owner auth.Owner) (auth.Owner, error) {

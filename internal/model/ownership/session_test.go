@@ -54,7 +54,7 @@ func (c *sessionCase) signRequest() {
 
 func (c *sessionCase) verifyRequest(verifier *ownership.SessionVerifier) error {
 	_, err := verifier.VerifySigner(&c.request, c.clusterID, c.owner, func(generation []byte) (auth.SessionLimits, bool) {
-		return auth.SessionLimits{LastExpiryMS: math.MaxInt64, EndMS: math.MaxInt64}, bytes.Equal(generation, c.generation)
+		return auth.SessionLimits{LastExpiryMS: math.MaxInt64}, bytes.Equal(generation, c.generation)
 	}, c.now)
 	return err
 }

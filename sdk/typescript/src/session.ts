@@ -8,8 +8,8 @@ import { type OwnerSigner, getOwnerType } from "./owner.js";
 
 /** The longest time from delegate to the expiry of its certificate: 30 days. */
 export const MAX_SESSION_LIFETIME_MS = 30 * 86_400_000;
-/** Covers the age of a key's generation, from which members count MAX_SESSION_LIFETIME_MS, and this clock's offset. */
-const SESSION_MARGIN_MS = 55 * 60_000;
+/** Covers the offset between this clock and those by which members apply MAX_SESSION_LIFETIME_MS. */
+const SESSION_MARGIN_MS = 5 * 60_000;
 const SESSION_HEADER = "dilmun-session-v1\n";
 
 /** The statement is built here, so that no agent chooses what an owner signs. docs/api.md specifies it and the certificate. */
