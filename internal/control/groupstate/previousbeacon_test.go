@@ -23,11 +23,14 @@ func TestCertificateMayNameTheSuccessorOfItsSignedGeneration(t *testing.T) {
 	require.ErrorContains(t, f.delegateSessionAs(signed, f.getSessionGeneration(), time.Hour)(), "is not one for key")
 	require.ErrorContains(t, f.delegateSessionAs(named, signed, time.Hour)(), "is not one for key")
 
-	// The signed generation sets the end.
-	f.applyHashedTick(auth.MaxSessionLifetime - 2*auth.SessionBeaconPeriod - time.Second)
+	// The signed generation sets the last expiry.
+	f.applyHashedTick(time.Second)
+	require.NoError(t, f.delegateSession(named, auth.MaxSessionLifetime)())
+	require.ErrorContains(t, f.delegateSessionAs(signed, named, auth.MaxSessionLifetime)(), "more than 30 days")
+	f.applyHashedTick(auth.MaxSessionLifetime - auth.SessionBeaconPeriod - 2*time.Second)
 	require.NoError(t, verifyLongest())
 	f.applyHashedTick(time.Second)
-	require.ErrorContains(t, verifyLongest(), "more than 30 days")
+	require.ErrorContains(t, verifyLongest(), "expired")
 }
 
 func TestSuccessorGenerationRevivesNoRevokedOrPostdatedCertificate(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // applyHashedTick applies one tick, whose log hash differs from all others.
@@ -72,18 +73,36 @@ func TestSessionSignsUntilItsExpiryAndNoLongerThan30Days(t *testing.T) {
 	generation := f.getSessionGeneration()
 	f.applyHashedTick(auth.SessionBeaconPeriod - time.Second)
 	require.Equal(t, generation, f.getSessionGeneration())
-	lifetime := auth.MaxSessionLifetime - auth.SessionBeaconPeriod
-	verifyLongest, verifyPostdated := f.delegateSession(generation, lifetime), f.delegateSession(generation, auth.MaxSessionLifetime+time.Second)
-	for range lifetime / auth.SessionBeaconPeriod {
+	verifyLongest := f.delegateSession(generation, auth.MaxSessionLifetime)
+	// The owner signs these one period after the next beacon, and just later.
+	verifyLatest := f.delegateSession(generation, auth.MaxSessionLifetime+auth.SessionBeaconPeriod+time.Second)
+	verifyPostdated := f.delegateSession(generation, auth.MaxSessionLifetime+auth.SessionBeaconPeriod+2*time.Second)
+	require.ErrorContains(t, verifyLatest(), "more than 30 days")
+	f.applyHashedTick(time.Second)
+	for range auth.MaxSessionLifetime/auth.SessionBeaconPeriod - 1 {
 		require.NoError(t, verifyLongest())
+		require.ErrorContains(t, verifyPostdated(), "more than 30 days")
 		f.applyHashedTick(auth.SessionBeaconPeriod)
 		require.NotEqual(t, generation, f.getSessionGeneration())
 	}
 	f.State = f.cloneState(t)
 	require.NoError(t, f.delegateSession(generation, time.Minute)(), "an old record serves a short session")
-	f.applyHashedTick(time.Second)
+	f.applyHashedTick(auth.SessionBeaconPeriod - 2*time.Second)
+	require.NoError(t, verifyLongest())
+	f.applyHashedTick(2 * time.Second)
 	require.ErrorContains(t, verifyLongest(), "expired")
+	f.applyHashedTick(auth.SessionBeaconPeriod - time.Millisecond)
+	require.NoError(t, verifyLatest())
 	require.ErrorContains(t, verifyPostdated(), "more than 30 days")
+}
+
+func TestSlightlyPostdatedCertificateNeverBecomesValid(t *testing.T) {
+	f := newRecoveryFixture(t)
+	f.applyHashedTick(time.Hour)
+	verifyRequest := f.delegateSession(f.getSessionGeneration(), auth.MaxSessionLifetime+time.Minute)
+	require.Error(t, verifyRequest())
+	f.applyHashedTick(time.Minute)
+	testenv.ExpectFailure(t, "A session certificate can be postdated by 100 minutes", func(t require.TestingT) { require.Error(t, verifyRequest()) })
 }
 
 func TestCertificateOfFormat5OutlastsTheUpgradeUnlessItIsPostdated(t *testing.T) {
