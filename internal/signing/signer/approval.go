@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -72,13 +73,18 @@ func (s *Signer) answerApprovalRequest(from seat.Index, m *wire.Message) {
 	share, err := s.Ring.DescribeShare(m.Request.KeyID)
 	// The sender may lack a later replacement, of which no other signer knows.
 	_, serialSum := s.Ring.FindReplacedSeats(m.Request.KeyID.Shard, m.Epoch, m.Signers)
-	if err == nil && share.Epoch == m.Epoch && bytes.Equal(m.Payload, wire.AppendUint64s(nil, serialSum)) &&
+	if err == nil && !s.isSessionKeyHeld(m.Request) && share.Epoch == m.Epoch && bytes.Equal(m.Payload, wire.AppendUint64s(nil, serialSum)) &&
 		m.Request.Validate() == nil && m.Request.CheckRole(s.GetTopology()) == nil {
 		if _, _, err := s.authorizeKey(m.Request, s.Scheduler.Now()); err == nil {
 			status = wire.StatusAccepted
 		}
 	}
 	s.Send(from, &wire.Message{Kind: wire.KindApprovalReply, Scheme: m.Scheme, AttemptID: m.AttemptID, Status: status})
+}
+
+// isSessionKeyHeld reports whether request is a session key's, whose revocation a lost branch may have.
+func (s *Signer) isSessionKeyHeld(request *auth.Request) bool {
+	return s.Ring.AreSessionsHeld() && request.HasSessionCertificate()
 }
 
 // receiveApprovalReply names the sender of a refusal as the suspect, so that a corrupt one cannot make the coordinator avoid this signer.
