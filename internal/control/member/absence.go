@@ -235,6 +235,7 @@ func (a *authority) isExpiredBy(index seat.Index) bool {
 }
 
 // mayReceiveLog reports whether entries may be sent to a peer. An unreachable one gets none, because it may have expired when it reads them.
+// A machine that is declared lost may be a thief's, which could decrypt each refresh in them.
 func (a *authority) mayReceiveLog(index seat.Index) bool {
-	return a.peers.isReachable(index) && a.getExclusion(index) == ""
+	return a.peers.isReachable(index) && !a.topology.getOrders(index).Lost && a.getExclusion(index) == ""
 }
