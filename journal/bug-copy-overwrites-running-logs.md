@@ -48,3 +48,13 @@ The tester found four gaps, now fixed: [a full rescue volume](bug-overwritten-no
 Without the fix all 4 lost their logs, in 1 run.
 
 **Tests.** `TestBackupThatIsCopiedOverRunningNodesLosesNoKey` failed before, on real processes. `TestCopyOverTheLogsOfARunningNodeLosesNoCommit` covers 8 timings and contents, and `TestCopyOverAnEmptyLogIsKept` and `TestShadowYieldsItsSpace` the two exceptions.
+
+## A nearly full data volume
+
+The shadow now moves to the rescue directory, if that volume has the space for three logs beside the 512 MiB. The move copies the log once, between two commits, at the speed of a start's copy.
+`TestCopyOverTheLogsOnASmallVolumeLosesNoCommit` failed before. If both volumes are nearly full, only memory is left, which the table above rejects. That stays a [known issue](../docs/known-issues.md).
+
+## A kill before the rescue copy
+
+No fix was found. After the kill, the files equal those of a stopped node on which an operator has put a backup, which the runbook asks for and the node must accept.
+A named third log would have to be ignored in that case, so no start could use it by itself. Naming the shadow at the first sign of a copy would shorten the 3 s to the 1 s of the check, and end neither case.

@@ -26,6 +26,8 @@ var (
 // Shadow is a third file of a Mirror that has no name, so that no `cp` can overwrite it. It is never synced, and ends with the process.
 // It has each commit that the Mirror has acknowledged. The zero value has no file. No method may run during a commit.
 type Shadow struct {
+	// SpareDirectory, if set, takes the file when the Mirror's volume lacks the space. It must keep the space for two further logs.
+	SpareDirectory string
 	// store is nil without a file.
 	store  *boltStore
 	logger *slog.Logger
@@ -42,10 +44,14 @@ func (m *Mirror) AttachShadow(shadow *Shadow, logger *slog.Logger) error {
 	}
 	if !shadow.HasFile() || !bytes.Equal(shadow.version, m.version) {
 		shadow.Close()
-		*shadow = Shadow{logger: logger, version: m.version, startedVersion: m.version}
-		shadow.closeAfterError(shadow.copyFile(source))
+		shadow.logger, shadow.version, shadow.startedVersion = logger, m.version, m.version
+		err := shadow.copyFile(source, source.path, 1)
+		if errors.Is(err, errLowSpace) {
+			err = shadow.copyToSpareDirectory(source)
+		}
+		shadow.closeAfterError(err)
 	} else {
-		shadow.closeAfterError(checkShadowSpace(source.path, 0))
+		shadow.closeIfSpaceIsLow()
 	}
 	m.shadow = shadow
 	return nil
@@ -59,12 +65,24 @@ func checkShadowSpace(path string, size int64) error {
 	return nil
 }
 
-func (s *Shadow) copyFile(source *boltStore) error {
+// copyToSpareDirectory returns errLowSpace if that directory is on a full volume too.
+func (s *Shadow) copyToSpareDirectory(source *boltStore) error {
+	if s.SpareDirectory == "" {
+		return errLowSpace
+	}
+	if err := (vfs.OS{}).MakeDirectory(s.SpareDirectory); err != nil {
+		return errors.Join(errLowSpace, err)
+	}
+	return s.copyFile(source, filepath.Join(s.SpareDirectory, "log"), 3)
+}
+
+// copyFile replaces the file of s with a copy of source beside basePath, if that volume has the space for copyCount copies.
+func (s *Shadow) copyFile(source *boltStore, basePath string, copyCount int64) error {
 	size, err := vfs.WrapFile(source.file).GetSize()
-	if err = errors.Join(err, checkShadowSpace(source.path, size)); err != nil {
+	if err = errors.Join(err, checkShadowSpace(basePath, copyCount*size)); err != nil {
 		return err
 	}
-	path := source.path + ".shadow" + vfs.TemporarySuffix
+	path := basePath + ".shadow" + vfs.TemporarySuffix
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -79,6 +97,7 @@ func (s *Shadow) copyFile(source *boltStore) error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
+	s.Close()
 	s.store, err = openBoltStore(path, file)
 	return err
 }
@@ -90,10 +109,10 @@ func (s *Shadow) closeAfterError(err error) {
 	}
 }
 
-// closeIfSpaceIsLow also runs while the Mirror is idle, so that the shadow keeps no member within its disk reserve.
+// closeIfSpaceIsLow keeps a copy in SpareDirectory if it can. It also runs while the Mirror is idle, so that the shadow keeps no member within its disk reserve.
 func (s *Shadow) closeIfSpaceIsLow() {
-	if s.HasFile() {
-		s.closeAfterError(checkShadowSpace(s.store.path, 0))
+	if s.HasFile() && checkShadowSpace(s.store.path, 0) != nil {
+		s.closeAfterError(s.copyToSpareDirectory(s.store))
 	}
 }
 

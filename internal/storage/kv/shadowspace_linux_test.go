@@ -23,3 +23,15 @@ func TestShadowOfAnIdleStoreYieldsItsSpace(t *testing.T) {
 	require.NoError(t, store.Commit(nil))
 	require.False(t, shadow.HasFile())
 }
+
+func TestShadowMovesToItsSpareDirectory(t *testing.T) {
+	directory, shadow := t.TempDir(), &kv.Shadow{SpareDirectory: t.TempDir()}
+	mounttest.MountTmpfs(t, directory, 516<<20)
+	mounttest.MountTmpfs(t, shadow.SpareDirectory, 1<<30)
+	store := openShadowedMirror(t, directory, shadow)
+	require.NoError(t, store.Commit([]kv.Write{{Key: []byte("key"), Value: make([]byte, 4<<20)}}))
+	require.NoError(t, store.Commit([]kv.Write{{Key: []byte("key"), Value: []byte("last")}}))
+	require.True(t, shadow.HasFile())
+	require.Equal(t, shadow.SpareDirectory, filepath.Dir(shadow.GetFile().Name()))
+	require.False(t, shadow.IsMissingFrom(shadow.GetFile()))
+}

@@ -128,6 +128,7 @@ func (f *Files) OpenStores() (*kv.Mirror, error) {
 	defer f.holdLogs()
 	store, err := kv.OpenMirror(f.getDataPath(LogName), f.getDataPath(LogCopyName), f.matchesKeystore, f.config.Logger)
 	if err == nil {
+		f.shadow.SpareDirectory = f.config.RescueDirectory
 		if err = store.AttachShadow(&f.shadow, f.config.Logger); err != nil {
 			err = errors.Join(err, store.Close())
 		}
