@@ -42,6 +42,7 @@ A second model reviewed the design, and found three faults:
 | A receipt that is dated by the latest clock lets its subject choose the date. | A member writes the agreed clock or its own, and uses the latest only to read. |
 
 It also asked that an order which a peer learns late gives no second limit (`TestOrderThatAPeerLearnsLateGivesNoSecondLimit`). That holds once the log has the order. Without any quorum, such a peer still dates the order by its own return.
+That is a [known issue](../docs/known-issues.md), reproduced in the simulator. An order has no signed time, and only its subject had it, whose word is no evidence. A signed time would change every order's digest, and expire an order whose approvals take longer than the limit.
 
 The same model then read the code, and reproduced two wrong admissions. Both came from counting a replace order at its adoption: its withdrawal readmitted an expired machine, and so did each later rejoin of a peer.
 A replacement now counts only once the log has it (`TestWithdrawnReplacementReadmitsNobody`). It also found that the conversion of an earlier record ignored the log's expiry.

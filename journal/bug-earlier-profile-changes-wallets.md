@@ -31,4 +31,7 @@ A profile with only seeds therefore takes the credential's only namespace again,
 
 **What remains.** An operator's binary of 82e9f125 sets no field, so it is upgraded before the clients. A profile that gets a new key file from a directory that never knew its ID counts as a new profile.
 
+No client can repair that order. With only seeds it has no earlier state, and a credential that 82e9f125 has widened equals one that it has added for all namespaces.
+The first must be refused, and the second must keep working. Refusing both was the earlier rule, which stopped unchanged profiles at the upgrade.
+
 **Tests.** `TestDirectoryThatMissedAnAuthorizationChangesNoDefaultNamespace`, and the case "only seeds, one namespace" of `TestDefaultNamespaceDependsOnlyOnTheProfile`, failed before.

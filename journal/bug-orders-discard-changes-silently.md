@@ -71,6 +71,7 @@ Each has a [known issue](../docs/known-issues.md).
 
 - **An order that no answering node has at a handover.** Former operators can still sign. A node that returns with their order is therefore indistinguishable from one that got it from a thief after the handover, and no clock or fewer than 4 members can date it.
   The new operators cannot name an order that they have not seen. Waiting for every node would let one dead machine keep a stolen key valid.
+  A refusal with `--force` was examined again. Any silent node can be the only holder, so it would refuse each handover beside one, although 4 members of each group must suffice. The forced one would still drop the order.
 - **Simultaneous declarations.** Each must hold without a quorum, so two directories on both sides of a partition each get a confirmation for 2 members. Afterwards either all 4 are refused, or a machine that was confirmed as refused is admitted again.
   A log rule or a limit in the merge chooses the second, which can give a thief a share. The halt ends with `node readmit`.
 - A client cannot tell a refused term from one that has not arrived yet.
