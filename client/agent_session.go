@@ -2,10 +2,13 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 )
 
 // maxSessionDraftCount takes about 20 MB.
@@ -19,7 +22,7 @@ type sessionDraft struct {
 
 // Delegate implements dilmunv1connect.AgentServiceHandler.
 func (a *Agent) Delegate(ctx context.Context, message *dilmunv1.DelegateRequest) (*dilmunv1.DelegateResponse, error) {
-	_, certificate, err := a.client.draftCertificate(ctx, message.GetKeyId(), message.GetSessionPublicKey(), time.UnixMilli(message.GetExpiresAtMs()))
+	key, certificate, err := a.client.draftCertificate(ctx, message.GetKeyId(), message.GetSessionPublicKey(), time.UnixMilli(message.GetExpiresAtMs()))
 	if err != nil {
 		return nil, err
 	}
@@ -31,8 +34,10 @@ func (a *Agent) Delegate(ctx context.Context, message *dilmunv1.DelegateRequest)
 		certificate.Generation = generation
 	}
 	id, _ := keyid.Parse(message.GetKeyId()) // draftCertificate has parsed it.
-	response := &dilmunv1.DelegateResponse{Statement: string(certificate.BuildStatement(a.client.topology.Load().ClusterID, id))}
+	clusterID := a.client.topology.Load().ClusterID
 	certificate.OwnerSignature = message.GetOwnerSignature()
+	applySessionMargin(certificate, func() bool { return ownership.IsSignedByOwner(certificate, clusterID, id, key.Owner) })
+	response := &dilmunv1.DelegateResponse{Statement: string(certificate.BuildStatement(clusterID, id))}
 	if err := certificate.Validate(); err != nil {
 		return nil, err
 	}
@@ -40,4 +45,19 @@ func (a *Agent) Delegate(ctx context.Context, message *dilmunv1.DelegateRequest)
 		response.Certificate = certificate.Encode()
 	}
 	return response, nil
+}
+
+// applySessionMargin subtracts sessionMargin from an expiry that a slower clock would refuse. The first call of Delegate
+// may have decided otherwise, at an earlier time or in another agent, so the expiry for which isSigned holds takes precedence.
+func applySessionMargin(certificate *auth.SessionCertificate, isSigned func() bool) {
+	expiriesMS := []int64{certificate.ExpiresAtMS, certificate.ExpiresAtMS - sessionMargin.Milliseconds()}
+	if time.Until(time.UnixMilli(certificate.ExpiresAtMS)) > MaxSessionLifetime-sessionMargin {
+		slices.Reverse(expiriesMS)
+	}
+	for _, certificate.ExpiresAtMS = range expiriesMS {
+		if isSigned() {
+			return
+		}
+	}
+	certificate.ExpiresAtMS = expiriesMS[0]
 }

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
 )
 
@@ -28,4 +30,36 @@ func TestLongestSessionAllowsForAClockOffset(t *testing.T) {
 	longest := getExpiry(time.Now().Add(client.MaxSessionLifetime))
 	memberClock := time.Now().Add(-150 * time.Second)
 	require.LessOrEqual(t, longest, memberClock.Add(client.MaxSessionLifetime).UnixMilli())
+}
+
+// Each second call reaches another agent. The last two cases follow a first call that has decided otherwise.
+func TestLongestSessionOfTheAgentAllowsForAClockOffset(t *testing.T) {
+	_, sdk := startCluster(t, 1)
+	owner, sessionKey := apitest.DeriveKey("owner"), apitest.DeriveKey("session")
+	key, err := sdk.CreateKey(t.Context(), client.Ed25519, client.CreateOptions{Owner: owner[ed25519.SeedSize:], OwnerType: client.OwnerEd25519})
+	require.NoError(t, err)
+	id, err := keyid.Parse(key.ID)
+	require.NoError(t, err)
+	delegate := func(expiresAt time.Time, signature []byte) *dilmunv1.DelegateResponse {
+		response, err := sdk.NewAgent(1).Delegate(t.Context(), &dilmunv1.DelegateRequest{
+			KeyId: key.ID, SessionPublicKey: sessionKey[ed25519.SeedSize:], ExpiresAtMs: expiresAt.UnixMilli(), OwnerSignature: signature,
+		})
+		require.NoError(t, err)
+		return response
+	}
+	completeStatement := func(expiresAt time.Time, statement []byte) auth.SessionCertificate {
+		certificate, _, _ := auth.CutSessionCertificate(delegate(expiresAt, ed25519.Sign(owner, statement)).GetCertificate())
+		require.Equal(t, string(statement), string(certificate.BuildStatement(apitest.ClusterID, id)))
+		return certificate
+	}
+	longest, shorter := time.Now().Add(client.MaxSessionLifetime), time.Now().Add(client.MaxSessionLifetime-time.Hour)
+	require.Equal(t, shorter.UnixMilli(), completeStatement(shorter, []byte(delegate(shorter, nil).GetStatement())).ExpiresAtMS)
+	certificate := completeStatement(longest, []byte(delegate(longest, nil).GetStatement()))
+	require.LessOrEqual(t, certificate.ExpiresAtMS, longest.Add(-150*time.Second).UnixMilli())
+
+	margin := longest.UnixMilli() - certificate.ExpiresAtMS
+	certificate.ExpiresAtMS = longest.UnixMilli()
+	completeStatement(longest, certificate.BuildStatement(apitest.ClusterID, id))
+	certificate.ExpiresAtMS = shorter.UnixMilli() - margin
+	completeStatement(shorter, certificate.BuildStatement(apitest.ClusterID, id))
 }
