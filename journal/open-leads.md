@@ -18,7 +18,6 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
   It ran beside a build, on a host that withheld up to 42% of the CPU time. Nobody proved that this caused the refusals, or that an erasure hold caused the last. It found no invalid signature among 54,587, and lost none of 1,221 keys.
 - Recorded loads on saturated cores had 712 refused signatures, 83 late answers and 6 unserved reads or changes among 202,000 requests. Nobody proved that the saturation caused them.
 - With all 7 nodes paused for 400 ms in every 500, one change and one lookup got `no_quorum`.
-- Four nodes that returned to their old files after an incomplete move stayed `unproven`. Nobody tried the remedy.
 - The independent check with seed 41 had 3 violations at f7cac17 or just before. Two ECDSA requests got `no_quorum` from exactly 4 current members, beside paused ones. One deleted key's share was not erased within 60 s, probably under an erasure hold.
   Both refusals came at the same instant, after 370 ms, and named no paused member as silent, so the pause had probably just ended. By reading, a member refuses that early only when it sheds load, and the SDK
   then asks no other only if its failover budget is empty. The record is gone, and 6 simulated pauses of 3 members under ECDSA load gave no refusal.
@@ -27,19 +26,15 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - Recorded loads on overloaded cores had 239 refusals with 4 intact members, and 200 late answers, among 425,000 requests. Nobody traced them.
   Later loads within the cores' capacity had 3 among 106,000, from a [replaced seat](bug-replaced-machine-signs.md).
 - With round trips of 110 ms and 2 to 5% of packets lost between members, about 20% of sparse ECDSA requests got `overloaded`, in two runs without a control.
-- By reading, `socket-agent.ts` discards the bytes that arrive with the upgrade's answer.
 - By reading, a firewall that passes HTTP and drops all direct handshakes without closing them makes all 7 members count as down, so the Go SDK asks none to sign.
 - The only member with all links did not become leader at a round trip of 700 ms, so its peer with one link stayed `member_omitted`. A follower with 35% packet loss caused 1 to 3 elections in 100 s.
 - One member at a round trip of 3 s coincided with continual changes of the leader.
-- After a second reboot of 4 members within 10 s, 35 new keys took slots that may be under an erasure hold.
 - A creation between groups of different releases fails with `invalid_argument`, which blames the client.
 - A later load had 45 refusals beside 4 intact members, and 2 answers after 2.0 to 2.1 s, among 156,000 requests. They came at restarts on busy cores.
 - Signing through a member sometimes gave `no_quorum` instead of `key_disabled`. By reading, a denial that fewer than 4 members confirm does that, and then still [stops the fallback](bug-denial-stops-fallback.md).
 - One of 40 creations got `no_capacity` beside a healthy group, while two full groups had partial links.
 - One of 20 reads got `overloaded` at a round trip of 200 ms, with 3 members paused.
-- By reading, an approved input of a Go batch still expires if the next approval alone outlasts its lifetime.
 - After a reversal across an upgrade, the returned machine was still `catching_up` after 8 s beside one peer, once.
-- Go's `SignBatch` keeps asking a slow owner to approve inputs whose group has already refused.
 
 ## From the serialized orders, the imports and the backlog rule
 
@@ -58,6 +53,21 @@ A model's review found these by reading:
 - An aborted response that is still being encoded after 2 s closes a shared connection.
 - A Go SDK whose credential had just been revoked got `no_quorum` for `unauthenticated` beside 3 paused members, once. Each member's wait for a newer topology and each failover take 300 ms, probably in sequence.
 - A call with a timeout below 450 ms can report a silent group as `overloaded`, because its probes start after 300 ms.
+
+## Traced
+
+| lead | result |
+| --- | --- |
+| `socket-agent.ts` discarded early bytes; a Go batch let an approved input expire, and asked owners after a refusal. | [Fixed](bug-batch-with-a-slow-owner.md) in 335018a5, each with a test. |
+| After two reboots of 4 members, 35 new keys took slots under an erasure hold. | Not reproduced in 16 simulations with gaps of 0 to 9 s. Since log format 5 only a recovery order or a conflict starts a hold; see `TestRebootOfEveryMemberPostponesNoErasure`. |
+| The independent check's seeds 41 and 52 each found a share that was not erased within 60 s. | Not run again. A reboot then started such a hold, which is the probable cause. [Unused import slots](bug-unused-import-slots-stop-erasure.md) are none, because imports came later. |
+| A readmitted member [once showed](independent-check.md) a current peer as `expired`. | Not reproduced in 12 simulations, in which it ran expired for 25 to 49 s with the peer's link whole, one-way or cut. |
+| Four nodes that returned to their old files after an incomplete move stayed `unproven`. | Not reproduced in 7 simulations: without the log, the data directory or one shard, with and without a reboot. All 4 were current within 10 s, without an order. |
+| A peer dates a readmission that no log has by its own return. | Reproduced; a [known issue](../docs/known-issues.md). |
+| An approval ignored held sessions, and a lost machine got log entries. | Both reproduced and fixed: [one](bug-approval-ignores-held-sessions.md), [two](bug-lost-machine-gets-log-entries.md). |
+| A second move to the present root omitted a started group from a revocation. | By reading, `mayHaveMovedRoot` covers it since log format 6. |
+| A former machine's shares stay if 4 peers miss `node install`. | Intended: they may be the fourth shares. The [successor erases them](former-keystores.md#limit). |
+| Delays run while the backend is down, and for 33 s of an outage. | As [documented](../docs/api.md). The group cannot tell a backend's outage from an owner who does not object. |
 
 ## Not tried
 
