@@ -58,7 +58,7 @@ A model's review found these by reading:
 
 | lead | result |
 | --- | --- |
-| `socket-agent.ts` discarded early bytes; a Go batch let an approved input expire, and asked owners after a refusal. | [Fixed](bug-batch-with-a-slow-owner.md) in 335018a5, each with a test. |
+| `socket-agent.ts` discarded early bytes; a Go batch let an approved input expire, and asked owners after a refusal. | [Fixed](bug-slow-batch-owner.md) in 335018a5, each with a test. |
 | After two reboots of 4 members, 35 new keys took slots under an erasure hold. | Not reproduced in 16 simulations with gaps of 0 to 9 s. Since log format 5 only a recovery order or a conflict starts a hold; see `TestRebootOfEveryMemberPostponesNoErasure`. |
 | The independent check's seeds 41 and 52 each found a share that was not erased within 60 s. | Not run again. A reboot then started such a hold, which is the probable cause. [Unused import slots](bug-unused-import-slots-stop-erasure.md) are none, because imports came later. |
 | A readmitted member [once showed](independent-check.md) a current peer as `expired`. | Not reproduced in 12 simulations, in which it ran expired for 25 to 49 s with the peer's link whole, one-way or cut. |
