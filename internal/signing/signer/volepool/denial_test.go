@@ -12,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // In these tests attackerSeat tries to stop the other 6 members from signing.
@@ -175,4 +176,19 @@ func TestReserveThatItsSenderHasErasedCostsNoAttempt(t *testing.T) {
 	}
 	g.Killed = seat.Full &^ signingtest.FirstSigners
 	require.Less(t, g.RequireECDSA(0).Latency, 50*time.Millisecond)
+}
+
+func TestPauseMessageErasesNoVOLEOfOtherMembers(t *testing.T) {
+	signingtest.UseDefaultSource(t)
+	g := newECDSAGroup(t, 1, seat.Full)
+	g.RequireECDSA(0)
+	g.AdvanceTime(time.Second)
+	batches := listBatches(g, seat.NewSet(0), seat.NewSet(1))
+	require.NotEmpty(t, batches)
+	sendAsAttacker(g, 0, header{Kind: kindPause, Incarnation: getPool(g, attackerSeat).links[0].ownIncarnation}, nil)
+	g.AdvanceTime(signingtest.LinkDelay)
+	testenv.ExpectFailure(t, "A corrupt member slows ECDSA", func(t require.TestingT) {
+		require.Len(t, listBatches(g, seat.NewSet(0), seat.NewSet(1)), len(batches))
+	})
+	g.RequireECDSA(0)
 }
