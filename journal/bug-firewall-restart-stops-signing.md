@@ -12,3 +12,9 @@ After the proxy had been down for 2 s, that agent's signatures got `no_quorum` u
 **Cost.** If a whole group is down for over 3 s behind TCP proxies, its clients act like new ones when it returns, and open HTTP connections too.
 
 **Test.** `TestClientSignsThroughAMemberAfterTheRestartOfAFirewall` fails without the fix. The finder's script passes.
+
+## A firewall that drops the handshakes
+
+A model found by reading that a handshake that timed out marked its member as down too. So 3 s after its first dials, a client behind such a firewall asked no member.
+Such a timeout now counts as 16 closed handshakes. A connection attempt that times out does not, because HTTP uses the same port.
+A client without connections to a group whose 7 members are paused now opens HTTP connections too. `TestClientSignsThroughAMemberIfOnlyItsHandshakesTimeOut` failed before. No real firewall was tried.

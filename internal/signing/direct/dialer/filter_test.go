@@ -1,14 +1,17 @@
 package dialer
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
+	"github.com/dilmun-keyvault/dilmun/internal/network/tcpdial"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
@@ -32,12 +35,17 @@ func dialClosingListener(t *testing.T, answer string) error {
 	return err
 }
 
+func newUndialedPool(t *testing.T) *Pool {
+	pool := NewPool(Config{GetBudget: func(uint16) *retry.Budget { return new(retry.Budget) }})
+	t.Cleanup(pool.Close)
+	pool.getGroup(0).startDialing = func() {}
+	return pool
+}
+
 func TestClientSignsThroughAMemberAfterTheRestartOfAFirewall(t *testing.T) {
 	for answer, isDirect := range map[string]bool{"": false, connlimit.BusyAlert: true} {
-		pool := NewPool(Config{GetBudget: func(uint16) *retry.Budget { return new(retry.Budget) }})
-		t.Cleanup(pool.Close)
+		pool := newUndialedPool(t)
 		g := pool.getGroup(0)
-		g.startDialing = func() {}
 		recordDials := func(count int, err error) {
 			for _, l := range g.links {
 				for range count {
@@ -53,5 +61,25 @@ func TestClientSignsThroughAMemberAfterTheRestartOfAFirewall(t *testing.T) {
 			recordDials(1, handshakeError)
 			require.Equal(t, isDirect, pool.PrepareSignature(0), handshakeError)
 		}
+	}
+}
+
+func TestClientSignsThroughAMemberIfOnlyItsHandshakesTimeOut(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	_, handshakeError := transport.OpenStream(ctx, conn, &tls.Config{ServerName: "node"}, maxClientUnsentSize)
+	_, dialError := tcpdial.Dial(ctx, nil, listener.Addr().String())
+	for err, isDirect := range map[error]bool{handshakeError: false, dialError: true} {
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		pool := newUndialedPool(t)
+		for _, l := range pool.getGroup(0).links {
+			l.recordDial(err)
+		}
+		require.Equal(t, isDirect, pool.PrepareSignature(0), err)
 	}
 }

@@ -112,8 +112,13 @@ func (l *link) recordDial(err error) {
 	switch {
 	case errors.Is(err, errRefused), isUnverified, isOperation && operation.Op == "remote error":
 		l.isDown.Store(false)
-	case err == nil, errors.Is(err, context.DeadlineExceeded), isOperation && operation.Op == "dial":
+	case err == nil, isOperation && operation.Op == "dial":
 		l.isDown.Store(true)
+	case errors.Is(err, context.DeadlineExceeded):
+		// One handshake without an answer has taken as long as minFilteredDialCount closed ones.
+		l.isDown.Store(true)
+		l.closedDialCount.Store(minFilteredDialCount)
+		return
 	case !errors.Is(err, transport.ErrBusy):
 		l.closedDialCount.Add(1)
 		return
@@ -121,7 +126,7 @@ func (l *link) recordDial(err error) {
 	l.closedDialCount.Store(0)
 }
 
-// isFiltered reports whether a firewall seems to close the direct handshakes. It may still pass HTTP.
+// isFiltered reports whether a firewall seems to close or drop the direct handshakes. It may still pass HTTP.
 func (l *link) isFiltered() bool { return l.closedDialCount.Load() >= minFilteredDialCount }
 
 // openConnection puts a new connection into use. The returned channel is closed
