@@ -36,7 +36,7 @@ type Call[Response any] struct {
 	IsWrite bool
 	// OnlyNode, if set, receives every attempt. It may be in another group.
 	OnlyNode *Node
-	// Excluded members get no attempt and no probe, unless that leaves none.
+	// Excluded members get no attempt and no probe, unless that leaves none, or an error needs confirmation.
 	Excluded seat.Set
 	// Preferred members are asked before others that are equally likely to answer.
 	Preferred seat.Set
@@ -368,8 +368,8 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 
 // confirmFailure returns failure if senderCount members suffice to confirm it, and otherwise makes the call ask more members.
 func (e *execution[Response]) confirmFailure(failure *apierror.Error, senderCount int) error {
-	// The members that have answered may be stale, and confirm this error later.
-	e.settled = nil
+	// The members that have answered may be stale, and confirm this error later. The excluded ones may have closed their connections because of it.
+	e.settled, e.Excluded = nil, 0
 	missingCount := seat.Threshold - senderCount
 	if missingCount <= 0 || e.OnlyNode != nil {
 		// The group has answered, and a client that gets only denials has no success to pay for their failovers.

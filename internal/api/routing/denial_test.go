@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
@@ -47,4 +48,23 @@ func TestRevokedCredentialIsUnauthenticatedBesidePausedMembers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Members close the connections of a revoked credential, so its client has just excluded 2 of them beside the 3 paused ones.
+func TestExcludedMembersConfirmADenial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for range 20 {
+			_, err := routing.Run(t.Context(), newProbedRouter(t, 3, 0), routing.Call[struct{}]{
+				Excluded: seat.NewSet(0, 1, 2, 3, 4),
+				Send: func(ctx context.Context, node *routing.Node) (struct{}, error) {
+					if node.GetSeat() < 3 {
+						return sendWithoutAnswer(ctx, node)
+					}
+					time.Sleep(retry.MaxHedgeDelay + time.Millisecond)
+					return struct{}{}, apierror.New(apierror.Unauthenticated, "scripted")
+				},
+			})
+			require.Equal(t, apierror.Unauthenticated, apierror.GetCode(err), "%v", err)
+		}
+	})
 }
