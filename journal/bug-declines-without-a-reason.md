@@ -37,6 +37,7 @@ A revoked credential got `no_quorum` or `overloaded` beside paused members.
 - Leaving a late member that ignores probes, or tells them that it is not in service, is free while at most 3 do. That replaces the rule by which calls between groups borrowed from the other budget.
 - A confirmed denial refunds its failovers.
 - After half of its timeout without any answer, a call asks 3 responsive members at once, within the budget.
+- Members that the call had excluded confirm a denial too. Real processes showed the need: members close a revoked credential's connections, and the SDK took them for down, in 2 of 4 runs. After the change none of 4,680 requests in 12 runs got another code.
 
 **Cost.** In an outage a call can get the refusals of all 3 surviving members instead of one. A call to a slow group makes its sixth attempt after 0.9 s instead of 1.5 s.
 Members of 82e9f125 state no reason in a refusal, so only their probes help.
@@ -47,4 +48,17 @@ Members of 82e9f125 state no reason in a refusal, so only their probes help.
 | Every refusal selects a second member | That doubles the load of an outage. |
 
 **Tests.** `TestRevokedCredentialIsUnauthenticatedBesidePausedMembers` and `TestStaleCoordinatorCausesNoRefusalAfterAnOutage` were expected failures; the latter [now states the reason](test-changes.md).
-`TestCallWithoutABudgetLeavesMembersThatAreNotInService` failed before.
+`TestCallWithoutABudgetLeavesMembersThatAreNotInService` and `TestExcludedMembersConfirmADenial` failed before.
+
+On real processes, an agent of 82e9f125 with new nodes, and a new agent with its nodes, signed all 400 requests of both kinds beside 3 paused members and after a restart of 4, in one run each.
+
+## Leads that did not repeat
+
+| lead | what was tried | result |
+| --- | --- | --- |
+| ECDSA got `no_quorum` just after a pause of 3 members. | 9 such pauses on real processes, through an agent. | No refusal. The suspected cause, a shed request and an empty budget, is fixed above. |
+| A member gave `no_quorum` for `key_disabled`. | 2,304 requests on the simulated network, at 3 distances, beside silent, killed or lagging members. 180 on real processes beside 3 paused ones. | All got `key_disabled`. The causes of the revoked credential's refusal applied to any denial. |
+| At 110 ms and 2 to 5% packet loss, 20% of sparse ECDSA requests got `overloaded`. | 400 simulated requests with TCP's retransmission delays, without its congestion control. The kernel had no `netem`. | 1 got it, through a member at 5%. |
+| A lossy minority caused refusals on busy cores. | The finder's script, on 3 cores beside 3 busy loops, once. | None of 2,700. |
+| One credential takes all spare tickets. | 1,000 requests for them per second, beside 4 new clients. | No refusal, and the control's latency. The control took two round trips too, so a lost saving would not have shown. |
+| Two tests of an idle cluster got `overloaded` on a slow host. | 60 runs of each, stopped for 60% of the time in pauses of up to 1 s. Then 10 of each, stopped for 95%. | 1 failure, at 95%: no member answered within the timeout, while their probes showed no outage. Late members that are alive still give `overloaded`. |
