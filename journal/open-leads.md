@@ -25,20 +25,16 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - By reading, a lookup may fail if another group pauses for 1.2 to 1.5 s.
 - Recorded loads on overloaded cores had 239 refusals with 4 intact members, and 200 late answers, among 425,000 requests. Nobody traced them.
   Later loads within the cores' capacity had 3 among 106,000, from a [replaced seat](bug-replaced-machine-signs.md).
-- With round trips of 110 ms and 2 to 5% of packets lost between members, about 20% of sparse ECDSA requests got `overloaded`, in two runs without a control.
-- By reading, a firewall that passes HTTP and drops all direct handshakes without closing them makes all 7 members count as down, so the Go SDK asks none to sign.
 - The only member with all links did not become leader at a round trip of 700 ms, so its peer with one link stayed `member_omitted`. A follower with 35% packet loss caused 1 to 3 elections in 100 s.
 - One member at a round trip of 3 s coincided with continual changes of the leader.
 - A creation between groups of different releases fails with `invalid_argument`, which blames the client.
 - A later load had 45 refusals beside 4 intact members, and 2 answers after 2.0 to 2.1 s, among 156,000 requests. They came at restarts on busy cores.
-- Signing through a member sometimes gave `no_quorum` instead of `key_disabled`. By reading, a denial that fewer than 4 members confirm does that, and then still [stops the fallback](bug-denial-stops-fallback.md).
 - One of 40 creations got `no_capacity` beside a healthy group, while two full groups had partial links.
 - One of 20 reads got `overloaded` at a round trip of 200 ms, with 3 members paused.
 - After a reversal across an upgrade, the returned machine was still `catching_up` after 8 s beside one peer, once.
 
 ## From the serialized orders, the imports and the backlog rule
 
-- The script of a lossy minority refused none of 5,400 requests on idle cores, and 13 and 21 of 2,700 on busy ones. In one of those the 4 clean members were in two epochs. There was no control. A later run on 2 cores refused none of 2,700.
 - [Garbage collection](packed-tables.md#the-tail) doubles the p99.9 at 2.5 million wallets. One such run beside other writers on its disk had a step above 100 ms, so a slow device still stalls the control plane.
 - A start maps a whole log file, so a retained log above about 1.1 GiB takes the resident size beyond 1.5 GiB, by calculation.
 - Bulk creation collapsed with 63 nodes on 4 cores, and with 280 on 18, once the spare keys had run out. Batches passed from group to group, their calls and handshakes took the CPU time, and key generation timed out. [It did on the whole fleet too](where-the-time-goes.md#concurrent-bulk-creations).
@@ -48,10 +44,7 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 
 A model's review found these by reading:
 
-- A burst beside a steady load of 80% is still shed. One corrupt near member can end every hold of an epoch switch.
-- One credential can take all spare tickets, and idle clients' nonces can keep `issuedCount` above its limit.
 - An aborted response that is still being encoded after 2 s closes a shared connection.
-- A Go SDK whose credential had just been revoked got `no_quorum` for `unauthenticated` beside 3 paused members, once. Each member's wait for a newer topology and each failover take 300 ms, probably in sequence.
 - A call with a timeout below 450 ms can report a silent group as `overloaded`, because its probes start after 300 ms.
 
 ## Traced
@@ -68,6 +61,8 @@ A model's review found these by reading:
 | A second move to the present root omitted a started group from a revocation. | By reading, `mayHaveMovedRoot` covers it since log format 6. |
 | A former machine's shares stay if 4 peers miss `node install`. | Intended: they may be the fourth shares. The [successor erases them](former-keystores.md#limit). |
 | Delays run while the backend is down, and for 33 s of an outage. | As [documented](../docs/api.md). The group cannot tell a backend's outage from an owner who does not object. |
+
+The signing plane's [leads that did not repeat](bug-declines-without-a-reason.md#leads-that-did-not-repeat) have their own table.
 
 ## Not tried
 
