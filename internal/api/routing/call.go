@@ -307,6 +307,7 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 			return true, nil
 		}
 		e.width = e.Collect(node, result.response)
+		e.markSilentAttempts()
 		return e.width <= 0, nil
 	}
 

@@ -60,6 +60,18 @@ func (e *execution[Response]) markLateAttempts() {
 	e.failoverTimer.Reset(failoverDelay)
 }
 
+// markSilentAttempts follows a response. A failover may have selected a member before the probes showed that it is silent, and that attempt must not take the place of another.
+func (e *execution[Response]) markSilentAttempts() {
+	if e.late == 0 {
+		return
+	}
+	for index := range (e.running &^ e.late).All() {
+		if e.isInMinority(index, (*Node).ignoresProbes) {
+			e.late = e.late.With(index)
+		}
+	}
+}
+
 // widenSilentCall applies if no member has answered in half of the timeout. The first answer may need 3 confirmations,
 // for which a further round trip would be too late. So the call asks that many members that answer their probes.
 func (e *execution[Response]) widenSilentCall() {
