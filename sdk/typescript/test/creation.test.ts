@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
+import { generateKeyPairSync } from "node:crypto";
 import { test } from "node:test";
-import { type Key, type Profile, loadProfile } from "../src/index.js";
+import { type Key, type Profile, createOwnerSigner, encodeOwner, loadProfile } from "../src/index.js";
 import { parseKeyId } from "../src/key-id.js";
 import { SHARD_SIZE, assertRefusal, startCluster } from "./cluster.js";
 
@@ -42,4 +43,24 @@ test("a request ID names the same keys after groups are added, with an old profi
   );
   for (const id of expected.get("a")!) assert.ok(output.includes(id));
   await assertRefusal(create(profile, "a", SHARD_SIZE), "conflict");
+});
+
+test("the owner of a creation in a fleet signs the home group that the agent has chosen", async () => {
+  await cluster.runClusterCommand("up", "--nodes=14");
+  const client = await cluster.openClient();
+  const { publicKey, privateKey } = generateKeyPairSync("ed25519");
+  const sign = createOwnerSigner(privateKey);
+  for (const group of [undefined, 0, 1]) {
+    let statement = "";
+    const key = await client.createKey("ed25519", {
+      owner: encodeOwner(publicKey),
+      ownerType: "ed25519",
+      group,
+      newOwnerSigner: (bytes) => {
+        statement = new TextDecoder().decode(bytes);
+        return sign(bytes);
+      },
+    });
+    assert.ok(statement.includes(`\nhome_group=${group ?? parseKeyId(key.id).group}\n`), statement);
+  }
 });
