@@ -69,6 +69,28 @@ func (l *Log) getAwaitedPeers() seat.Set {
 	return awaited &^ l.candidate.agreeing &^ l.Host.GetDismissedSeats()
 }
 
+// mustAwaitAgain reports whether a message ends the silence of a peer. Each process of a crash loop may send one, and then cost checkTimeout.
+// So a peer that has just returned must show that it may hold another certificate. It asks about one before it accepts it, and replies with one afterwards.
+func (l *Log) mustAwaitAgain(peer seat.Index, message *Message) bool {
+	switch check, reply := message.Check, message.CheckReply; {
+	case !l.Host.GetUnstable().Has(peer):
+		return true
+	case check != nil:
+		return l.mayConflict(check.Index, check.LogHash)
+	case reply != nil:
+		return reply.HasConflict || l.mayConflict(reply.Highest.Index, reply.Highest.Hash)
+	}
+	return false
+}
+
+// mayConflict is false for a position of the certified log or of the candidate.
+func (l *Log) mayConflict(index uint64, hash [32]byte) bool {
+	if c := l.candidate; c != nil && index > l.Store.header.Certified {
+		return index > c.getCertificate().Position.Index || c.contradictsHash(index, hash)
+	}
+	return index > l.Store.header.Certified || l.ContradictsHash(index, hash)
+}
+
 func (l *Log) sendChecks() {
 	now, asked := l.Host.GetUptime(), (l.conflictingPeers|l.Host.GetReachable())&^l.candidate.agreeing
 	for peer := range (asked &^ l.unansweredPeers).All() {

@@ -81,6 +81,7 @@ type network struct {
 	live seat.Set
 	// unresponsive holds the seats that count as reachable, and receive nothing.
 	unresponsive seat.Set
+	unstable     seat.Set
 }
 
 // testNode implements Host.
@@ -112,7 +113,7 @@ func (h *testNode) EndsInEarlierFormat(uint64) bool { return false }
 func (h *testNode) HasCurrentFormat([]byte) bool    { return true }
 func (h *testNode) IsPastBarrier(uint64) bool       { return true }
 func (n *testNode) GetDismissedSeats() seat.Set     { return 0 }
-func (h *testNode) GetUnstable() seat.Set           { return 0 }
+func (h *testNode) GetUnstable() seat.Set           { return h.network.unstable }
 
 func (h *testNode) IsBetterConnected(_, _ seat.Index) bool { return false }
 func (h *testNode) GetReachable() seat.Set {

@@ -113,7 +113,9 @@ func (l *Log) Receive(from seat.Index, message *Message) {
 		l.receiveRaft(from, message.Raft)
 		return
 	}
-	l.unansweredPeers = l.unansweredPeers.Without(from)
+	if l.unansweredPeers.Has(from) && l.mustAwaitAgain(from, message) {
+		l.unansweredPeers = l.unansweredPeers.Without(from)
+	}
 	switch {
 	case message.Vote != nil:
 		l.recordVote(from, *message.Vote)

@@ -15,7 +15,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func isVotingHeartbeat(m *member.Message) bool { return m.Heartbeat != nil && m.Heartbeat.IsVoting }
@@ -65,10 +64,9 @@ func TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop(t *testing.T) {
 	}
 }
 
-// A shard is usually overdue within 8 rounds. The limit leaves room for other random numbers.
 func TestRefreshKeepsItsIntervalWhileThreeMembersCrashAfterTheirFirstVote(t *testing.T) {
 	_, err := runCrashLoop(t, isVotingHeartbeat, 10*time.Millisecond, 100)
-	testenv.ExpectFailure(t, "Members in a crash loop can delay refresh", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 // The leader knows that 3 members have just returned. The restarted member does not, so it refuses a plan without them.
