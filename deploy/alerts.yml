@@ -143,6 +143,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.member }} was absent for longer than max_absence and is refused."
+      - alert: DilmunMemberReadmitted
+        expr: max by (job, group) (dilmun_alert{name="member_readmitted"} == 1)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "An expired member of group {{ $labels.group }} has returned without an order."
 
       # Spare keys. 2,048 is a quarter of a group's default; scale it with spare_shards and shard_size.
       - alert: DilmunSpareKeysLow

@@ -154,6 +154,7 @@ tests:
       - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="delays_suspended"}', values: 1x10}
       - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="delays_cancelled"}', values: 1x10}
       - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="signing_held"}', values: 1x10}
+      - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="member_readmitted"}', values: 1x10}
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
@@ -162,6 +163,7 @@ tests:
           - {labels: '{alertname="DilmunDelaysSuspended"}', value: 1}
           - {labels: '{alertname="DilmunErasurePostponed"}', value: 1}
           - {labels: '{alertname="DilmunLogHalted"}', value: 1}
+          - {labels: '{alertname="DilmunMemberReadmitted"}', value: 1}
           - {labels: '{alertname="DilmunSigningHeld"}', value: 1}
 
   - name: a member is absent for 4 days

@@ -40,3 +40,22 @@ func (s *State) markBehind(index seat.Index, previousTickMS int64) {
 		member.IsExpired = true
 	}
 }
+
+// returnReportDuration is the time for which the state flags a return without an order.
+const returnReportDuration = 24 * time.Hour
+
+// endExpiry follows a return that one peer's word can have allowed, and that peer may be corrupt.
+func (s *State) endExpiry(member *Seat) {
+	if member.IsExpired && s.flagsUnorderedReturns() {
+		member.UnorderedReturnMS = s.DelayClockMS
+	}
+	member.IsExpired = false
+}
+
+func (s *State) forgetUnorderedReturns() {
+	for i := range s.Seats {
+		if member := &s.Seats[i]; s.DelayClockMS-member.UnorderedReturnMS > returnReportDuration.Milliseconds() {
+			member.UnorderedReturnMS = 0
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -40,4 +41,22 @@ func TestJumpsOfTheGroupTimeNeitherExtendNorShortenAnAbsence(t *testing.T) {
 	}
 	f.runPeriodicTicks(2*time.Minute, quorum)
 	require.True(t, f.State.Seats[6].IsExpired)
+}
+
+func TestReturnWithoutAnOrderIsFlaggedForADay(t *testing.T) {
+	for name, buildReturn := range map[string]func(*fixture) groupstate.Command{
+		"report": func(f *fixture) groupstate.Command { return f.buildTick(seat.Full) },
+		"rejoin": func(f *fixture) groupstate.Command { return f.buildRejoin(6) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, testScope)
+			f.State.Seats[6].IsExpired = true
+			f.requireCommands(buildReturn(f))
+			f.runTicks(23*time.Hour, seat.Full)
+			require.NotZero(t, f.State.Seats[6].UnorderedReturnMS)
+			require.Zero(t, f.State.Seats[5].UnorderedReturnMS)
+			f.runTicks(2*time.Hour, seat.Full)
+			require.Zero(t, f.State.Seats[6].UnorderedReturnMS)
+		})
+	}
 }

@@ -180,7 +180,8 @@ func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
 		}
 		s.observeLostLog(rejoin.Seat)
 		member.Incarnation++
-		member.RejoinNonce, member.IsVacant, member.IsExpired = rejoin.Nonce, false, false
+		member.RejoinNonce, member.IsVacant = rejoin.Nonce, false
+		s.endExpiry(member)
 		member.BehindIndex, member.MissedEpochs = 0, 0
 		s.effects.Rejoined = s.effects.Rejoined.With(rejoin.Seat)
 	}, nil

@@ -78,3 +78,6 @@ func (s *State) datesSessions() bool { return s.HasLatestRules() }
 
 // boundsTickWork: a tick defers the delays and erasures beyond MaxTickKeyCount.
 func (s *State) boundsTickWork() bool { return s.HasLatestRules() }
+
+// flagsUnorderedReturns: an expiry that no order ends sets Seat.UnorderedReturnMS.
+func (s *State) flagsUnorderedReturns() bool { return s.HasLatestRules() }

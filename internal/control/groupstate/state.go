@@ -60,6 +60,8 @@ type Seat struct {
 	WasAbandoned bool `cbor:"110,keyasint,omitempty"`
 	// ReplacedKeys holds, oldest first, the keys with which the seat's last machines can return. No rule reads it, and it is never modified in place.
 	ReplacedKeys []topology.ReplacedKey `cbor:"650,keyasint,omitempty"`
+	// UnorderedReturnMS is State.DelayClockMS when the seat's expiry ended without an order, or 0. It only raises an alert.
+	UnorderedReturnMS int64 `cbor:"651,keyasint,omitempty"`
 }
 
 // RetiredKey is a member key that a rotation has replaced.

@@ -87,7 +87,7 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 					member.IsVacant, member.SettledIndex = false, cmp.Or(member.SettledIndex, report.SettledIndex)
 				}
 				// The leader accepts the report of an expired seat only with evidence that it returned in time.
-				member.IsExpired = false
+				s.endExpiry(member)
 			}
 		}
 		for i := range behind.All() {
@@ -110,6 +110,7 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 			}
 		}
 		s.updateCapacity()
+		s.forgetUnorderedReturns()
 		s.forgetExpiredRequests()
 		s.forgetCheckpoints()
 	}, nil

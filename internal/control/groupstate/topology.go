@@ -150,7 +150,7 @@ func (s *State) prepareTopology(command *Command) (func(), error) {
 		s.setTopology(next)
 		for i, order := range next.Groups[s.Scope.Group].Members {
 			if member := &s.Seats[i]; order.ReadmitSerial > member.ReadmitSerial {
-				member.ReadmitSerial, member.IsExpired, member.BehindIndex = order.ReadmitSerial, false, 0
+				member.ReadmitSerial, member.IsExpired, member.BehindIndex, member.UnorderedReturnMS = order.ReadmitSerial, false, 0, 0
 			}
 		}
 	}, err

@@ -129,6 +129,7 @@ type AlertName string
 // The alerts that a member raises.
 const (
 	AlertMemberExpired         AlertName = "member_expired"
+	AlertMemberReadmitted      AlertName = "member_readmitted"
 	AlertMemberSuperseded      AlertName = "member_superseded"
 	AlertMemberOmitted         AlertName = "member_omitted"
 	AlertLogConflict           AlertName = "log_conflict"
@@ -148,7 +149,7 @@ const (
 
 // AllAlertNames lists every alert.
 var AllAlertNames = []AlertName{
-	AlertMemberExpired, AlertMemberSuperseded, AlertMemberOmitted,
+	AlertMemberExpired, AlertMemberReadmitted, AlertMemberSuperseded, AlertMemberOmitted,
 	AlertLogConflict, AlertRestartCheck, AlertRefreshOverdue, AlertRepairStalled, AlertSharesUnavailable, AlertRetainedLogIncomplete,
 	AlertErasurePostponed, AlertDiskReserve, AlertKeyGenerationBlocked, AlertLogHalted, AlertSigningHeld, AlertDelaysSuspended, AlertDelaysCancelled,
 }

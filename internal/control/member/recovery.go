@@ -172,6 +172,8 @@ func (m *Member) listRecoveryAlerts() (alerts []Alert) {
 		}
 	}
 	a := &m.state.Abandonment
+	readmitted := seat.Full.Filter(func(i seat.Index) bool { return m.state.Seats[i].UnorderedReturnMS != 0 })
+	raise(readmitted != 0, AlertMemberReadmitted, "nodes %v were missing from the log for longer than the limit, and have returned on a peer's word instead of an order", m.listNodes(readmitted))
 	raise(m.isLogHalted(), AlertLogHalted, "a quorum votes, but has certified no entry after index %d", m.halt.certifiedIndex)
 	raise(m.state.PostponedErasureCount > 0, AlertErasurePostponed,
 		"the shares of %d deleted keys stay, because fewer than 5 members report, or a lost branch of the log may use their slots", m.state.PostponedErasureCount)

@@ -221,6 +221,10 @@ func TestCorruptMemberCannotReadmitAnExpiredOne(t *testing.T) {
 	testenv.ExpectLimit(t, "A corrupt member readmits an expired one", func(t require.TestingT) {
 		require.False(t, isAdmitted, "an honest member admits the expired one without an order")
 	})
+	c.WaitUntil(recoveryTimeout, "the alert", func() bool { return hasAlert(followers[2], member.AlertMemberReadmitted) })
+	c.ReadmitSeat(expired.Seat)
+	c.PushTopology(seat.Full)
+	c.WaitUntil(recoveryTimeout, "the end of the alert", func() bool { return !hasAlert(followers[2], member.AlertMemberReadmitted) })
 }
 
 func TestCorruptLeaderCannotOmitACancellation(t *testing.T) {
