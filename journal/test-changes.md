@@ -979,3 +979,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 6f5b5b1a, 2822facd | The expected failure for a second fork became a plain test, and the timing test has one more subject. | Stricter. A second model checked it. |
 | "Change two tests of conflicting topologies" | `TestTopologyRecordsOnlyTheLastRevokedKeys` compares the count of entries from the 33rd revocation. In `TestFirstVersionEndsAStoredConflict` both sides have the added key. | The first dropped entry adds one marker. The second keeps its assertions, and `TestFirstVersionRevivesNoKeyOfAStoredConflict` has the former input, which is [now refused](bug-root-move-revives-a-revoked-key.md#the-revocation-had-no-entry). |
 | "Enroll groups from a moved root", "Let a client discard a refused topology" | The expected failure `TestSecondMoveOfTheRootKeepsBothEnrollments` is replaced by a test of the refused enrollment. The client's test polls until the topology changes, and its second group holds the refused document. | No merge can keep both groups, and the refusal of the move keeps its test. The client's test also makes calls during and after the change. |
+| "Let a group converge beside the alert of a return" | The convergence check ignores the new alert `member_readmitted`, which lasts a day. | It still requires the end of every alert that it required before. `TestCatchUpBetweenTwoAbsencesResetsTheAbsence` raises the new one. |

@@ -99,7 +99,7 @@ func (g *Group) isKeyEnabled(id keyid.ID) bool {
 	return record.State == keyring.KeyEnabled
 }
 
-// isFaultAlert is false for the alerts that outlast the loss of a log: by a day, or until an order.
+// isFaultAlert is false for the alerts that outlast the loss of a log or a late return: by a day, or until an order.
 func isFaultAlert(alert member.Alert) bool {
-	return alert.Name != member.AlertErasurePostponed && alert.Name != member.AlertDelaysCancelled
+	return alert.Name != member.AlertErasurePostponed && alert.Name != member.AlertDelaysCancelled && alert.Name != member.AlertMemberReadmitted
 }
