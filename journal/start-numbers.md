@@ -47,7 +47,7 @@ The single timer was spent before any peer was reachable. A restarted member tha
 - A process in a crash loop now lived for a round trip before its first vote. It caught up and sent a conflict check, after which its peers awaited it for 2 s at each certificate of 4:
   `TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop` failed in 11 of 12 seeds. Ignoring such a check would let a conflicting candidate pass, so the member sends none while it awaits the 3 answers.
   That leaves 4 of 36 seeds, in which a process needs a catch-up before it can verify the answers, and so lives longer. The weakness is older: without this change, a kill 5 ms after the first vote failed 1 of 6 seeds.
-  Those runs ended after 15 s. In longer ones, a shard was overdue within 33 s in 30 of 30 seeds with the kill 10 ms after the first vote, and in 10 of 10 with 5 or 20 ms. With 100 ms, none of 10 seeds failed in 30 s.
+  Those runs ended after 15 s. In longer ones, a shard was overdue within 33 s in 30 of 30 seeds with the kill 10 ms after the first vote, and in 10 of 10 with 5 or 20 ms. With 100 ms, none of 10 seeds failed in 30 s. That is [fixed](bug-crash-loop-delays-refresh.md).
 
 ## No signature before the answers
 
