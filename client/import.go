@@ -133,8 +133,8 @@ func (c *Client) ImportKey(ctx context.Context, input ImportInput) (*Key, error)
 // ImportKeys stores existing keys, which keep their public keys and addresses. No server learns them. It needs the
 // role import, and a group whose 7 members all run. It returns one result per key. After an error or
 // a crash some keys may exist; repeat the call, which returns those and imports the others.
-// Concurrent calls share their requests. Beyond 1,024 calls, or 4,096 keys in progress per group, one gets CodeOverloaded
-// at once. A call has at most 3,072 keys in progress per group.
+// Concurrent calls share their requests. Those of up to 64 keys may have 1,024 keys in progress. The larger ones may have
+// 4,096 per group, and each has at most 3,072. A further call gets CodeOverloaded at once.
 func (c *Client) ImportKeys(ctx context.Context, imports []*Import, options ImportOptions) ([]ImportResult, error) {
 	release, err := c.admitImport(len(imports))
 	if err != nil {

@@ -31,8 +31,7 @@ type importer struct {
 	client    *Client
 	options   ImportOptions
 	namespace string
-	// isBulk is true if the keys do not fit into one call.
-	isBulk bool
+	isBulk    bool
 	// hasOnlyNewKeys is true from a batch that created all its keys until a key is not created. It only saves lookups.
 	hasOnlyNewKeys atomic.Bool
 	// hasOutage is true once a key has waited the whole stall timeout for a quorum. No later key waits for one.
@@ -42,7 +41,7 @@ type importer struct {
 }
 
 func newImporter(c *Client, options ImportOptions, keyCount int) *importer {
-	m := &importer{client: c, options: options, namespace: c.GetNamespace(), isBulk: keyCount > apiwire.MaxImportCount}
+	m := &importer{client: c, options: options, namespace: c.GetNamespace(), isBulk: isBulkImport(keyCount)}
 	m.recordProgress()
 	return m
 }

@@ -4,22 +4,26 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 )
 
 const (
-	// maxAdmittedImportCount keys per group are in progress in one client. That is one bulk import, and a batch of others.
-	maxAdmittedImportCount = (maxImportBatchCount + 1) * importBatchSize
-	// maxImportCallCount bounds the wait of a small import, and the memory that waiting calls take in the agent.
-	maxImportCallCount = 1024
-	importRetryAfter   = time.Second
+	// The bulk imports of a client have at most maxBulkKeyCount keys per group in progress. That is one large call, and a batch of others.
+	maxBulkKeyCount = (maxImportBatchCount + 1) * importBatchSize
+	// maxSmallKeyCount bounds the keys of its other imports, and so their wait, and the memory that waiting calls take in the agent.
+	maxSmallKeyCount = 1024
+	importRetryAfter = time.Second
 )
+
+// isBulkImport reports whether the keys do not fit into one request. Bulk imports have a limit and queues of their own, so that they delay no small one.
+func isBulkImport(keyCount int) bool { return keyCount > apiwire.MaxImportCount }
 
 // sharedImports is what the calls of ImportKeys on one session share. Its zero value is ready for use.
 type sharedImports struct {
-	mutex               sync.Mutex
-	keyCount, callCount int
+	mutex                       sync.Mutex
+	bulkKeyCount, smallKeyCount int
 	// queues maps a group to its *importQueue, and pools a maskSource to its *maskPool.
 	queues, pools sync.Map
 }
@@ -33,17 +37,21 @@ type maskSource struct {
 func (c *Client) admitImport(inputCount int) (release func(), err error) {
 	s, groupCount := &c.imports, c.GetGroupCount()
 	count := min(inputCount, maxImportBatchCount*importBatchSize*groupCount)
+	admittedCount, limit := &s.smallKeyCount, maxSmallKeyCount
+	if isBulkImport(inputCount) {
+		admittedCount, limit = &s.bulkKeyCount, maxBulkKeyCount*groupCount
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if limit := maxAdmittedImportCount * groupCount; s.keyCount+count > limit || s.callCount == maxImportCallCount {
-		return nil, apierror.NewOverloaded(importRetryAfter, "this client is importing %d keys in %d calls, and another with %d would exceed its limit of %d keys in %d calls",
-			s.keyCount, s.callCount, count, limit, maxImportCallCount).WithOutcome(apierror.OutcomeRejected)
+	if *admittedCount+count > limit {
+		return nil, apierror.NewOverloaded(importRetryAfter, "this client is importing %d keys in calls of this size, and %d more would exceed its limit of %d",
+			*admittedCount, count, limit).WithOutcome(apierror.OutcomeRejected)
 	}
-	s.keyCount, s.callCount = s.keyCount+count, s.callCount+1
+	*admittedCount += count
 	return func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.keyCount, s.callCount = s.keyCount-count, s.callCount-1
+		*admittedCount -= count
 	}, nil
 }
 

@@ -66,7 +66,7 @@ func TestImportBeyondTheClientsLimitIsRefusedAtOnce(t *testing.T) {
 		<-ctx.Done()
 		return errUsedLabel
 	}).NewClient(longTimeout)
-	imports, firstErr := parseImports(t, 2049), make(chan error)
+	imports, firstErr := parseImports(t, 3072), make(chan error)
 	go func() {
 		_, err := sdk.ImportKeys(ctx, imports, client.ImportOptions{})
 		firstErr <- err
@@ -75,12 +75,25 @@ func TestImportBeyondTheClientsLimitIsRefusedAtOnce(t *testing.T) {
 	// Only a call that waits for the nodes reaches this timeout.
 	limited, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	_, err := sdk.ImportKeys(limited, imports[:2048], client.ImportOptions{})
+	_, err := sdk.ImportKeys(limited, imports[:1025], client.ImportOptions{})
 	requireCode(t, client.CodeOverloaded, err)
 	require.True(t, apierror.IsRejected(err))
 
+	// 16 of 17 small calls fill their own limit, and wait.
+	smallErrs := make(chan error, 17)
+	for range cap(smallErrs) {
+		go func() {
+			_, err := sdk.ImportKeys(ctx, imports[:64], client.ImportOptions{})
+			smallErrs <- err
+		}()
+	}
+	requireCode(t, client.CodeOverloaded, <-smallErrs)
+
 	leave()
 	require.ErrorIs(t, <-firstErr, context.Canceled)
+	for range cap(smallErrs) - 1 {
+		require.ErrorIs(t, <-smallErrs, context.Canceled)
+	}
 	_, err = sdk.ImportKeys(ctx, imports, client.ImportOptions{})
 	require.ErrorIs(t, err, context.Canceled, "the limit is free again")
 }
