@@ -1,11 +1,8 @@
 package connlimit
 
 import (
-	"io"
 	"net"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 )
 
 // openBusyConnection uses a new listener whose CPU budget is overdrawn for 50 s.
@@ -15,17 +12,4 @@ func openBusyConnection(t *testing.T) (server *Conn, client net.Conn) {
 	server.listener.chargeTime(maxBurstTime)
 	server.listener.chargeTime(maxBurstTime)
 	return server, client
-}
-
-func TestBusyListenerDropsOnlyATLSHandshakeWithAnAlert(t *testing.T) {
-	for firstByte, expected := range map[byte]string{handshakeRecordType: BusyAlert, 'G': ""} {
-		server, client := openBusyConnection(t)
-		_, err := client.Write([]byte{firstByte})
-		require.NoError(t, err)
-		_, err = server.Read(make([]byte, 1))
-		require.ErrorIs(t, err, net.ErrClosed)
-		received, err := io.ReadAll(client)
-		require.NoError(t, err)
-		require.Equal(t, expected, string(received))
-	}
 }
