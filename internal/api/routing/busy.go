@@ -9,8 +9,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 )
 
-// isBusy reports whether the node has just answered or dropped a handshake, and nothing since. A node whose kernel alone has accepted one may as
-// well be paused, so it is busy only beside a member that has just dropped one. Anybody on the path can claim
+// isBusy reports whether the node has just answered or deferred a handshake, and nothing since. A node whose kernel alone has accepted one may as
+// well be paused, so it is busy only beside a member that has just deferred one. Anybody on the path can claim
 // all that, so it only keeps a failure from counting as an outage. The node is still asked last.
 func (n *Node) isBusy() bool {
 	group, _ := topology.LocateNode(n.Number)
@@ -29,7 +29,7 @@ func (n *Node) dialListener(ctx context.Context, _, address string) (net.Conn, e
 	return busyAlertReader{connection, n}, nil
 }
 
-// busyAlertReader follows the handshake. connlimit.BusyAlert is shorter than any encrypted record.
+// busyAlertReader follows the handshake.
 type busyAlertReader struct {
 	net.Conn
 	node *Node
@@ -44,7 +44,7 @@ func (r busyAlertReader) Write(data []byte) (int, error) {
 
 func (r busyAlertReader) Read(buffer []byte) (int, error) {
 	size, err := r.Conn.Read(buffer)
-	isAlert := string(buffer[:size]) == connlimit.BusyAlert
+	isAlert := connlimit.IsBusyAlert(buffer[:size])
 	if r.node.awaitsHandshake.Swap(false) && size > 0 || isAlert {
 		r.node.busyTime.Store(new(time.Now()))
 	}

@@ -58,13 +58,18 @@ func YieldToForeground() {
 	if int64(uptime) < dueUptime || !nextYieldUptime.CompareAndSwap(dueUptime, int64(uptime+yieldInterval)) || hasIdleProcessor() {
 		return
 	}
-	waitForNetworkPoll()
-	// The poll has made the caller runnable together with the readers.
-	runtime.Gosched()
+	WaitForOtherGoroutines()
 	yieldMutex.Lock()
 	defer yieldMutex.Unlock()
 	uptime = time.Since(startTime)
 	nextYieldUptime.Store(int64(budget.addWait(time.Duration(lastStepUptime.Swap(int64(uptime))), uptime)))
+}
+
+// WaitForOtherGoroutines returns after the runnable goroutines and the readers of ready sockets have run, or in a saturated process after about 10 ms.
+func WaitForOtherGoroutines() {
+	waitForNetworkPoll()
+	// The poll has made the caller runnable together with the readers.
+	runtime.Gosched()
 }
 
 // hasIdleProcessor reports whether another thread serves the network, to which a yield would only move the caller.

@@ -21,6 +21,7 @@ const (
 	sizePerReadByte = 3
 
 	systemCallTime = 20 * time.Microsecond
+	helloTime      = 50 * time.Microsecond
 	handshakeTime  = 300 * time.Microsecond
 	// timePerReadByte allows for the smallest HTTP/2 frames. Before the answer, TLS only copies the bytes.
 	timePerReadByte     = 50 * time.Nanosecond
@@ -35,15 +36,6 @@ const (
 	// maxDecodingTime ends the turn of a connection that is blocked elsewhere than in Read.
 	maxDecodingTime = 100 * time.Millisecond
 )
-
-// BusyAlert is the TLS warning user_canceled, with which a busy listener drops a handshake. It tells
-// the client that the node runs, which a mere reset does not. Go's TLS client ignores it.
-const BusyAlert = "\x15\x03\x03\x00\x02\x01\x5a"
-
-const handshakeRecordType = 0x16
-
-// IsHandshakeRecord reports whether data begins with an unencrypted TLS handshake record.
-func IsHandshakeRecord(data []byte) bool { return len(data) > 0 && data[0] == handshakeRecordType }
 
 // socket is a TCP or Unix connection.
 type socket interface {
@@ -60,11 +52,14 @@ type Conn struct {
 	acceptTime      time.Time
 	isAuthenticated atomic.Bool
 	isAnswered      atomic.Bool
+	// isWaiting is set while the handshake waits for its turn.
+	isWaiting atomic.Bool
 	// queued ends when the connection has authenticated or is closed.
 	queued    context.Context
 	endQueued context.CancelFunc
-	// readSize counts the bytes read since the answer, up to maxRecordSize. It belongs to the reader.
+	// readSize counts the bytes read since the answer, up to maxRecordSize. It and hasRead belong to the reader.
 	readSize     int64
+	hasRead      bool
 	stopDecoding atomic.Pointer[func()]
 
 	// The Limiter's mutex guards the fields below. queue is nil once queued has ended.
@@ -114,14 +109,15 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	if !c.isAnswered.Load() {
-		if c.hasWaitedTooLong() {
-			if IsHandshakeRecord(buffer) {
-				_, _ = c.socket.Write([]byte(BusyAlert)) // The first write cannot block, and the connection is closed in any case.
-			}
-			c.evict()
-			return 0, net.ErrClosed
+		cpuTime := systemCallTime + time.Duration(size*sizePerReadByte)*timePerReservedByte
+		if c.hasRead {
+			c.charge(size*sizePerReadByte, cpuTime)
+		} else {
+			// Accept has just waited. The next one waits for this read, so the rate stays bounded.
+			c.hasRead = true
+			c.listener.chargeTime(cpuTime)
+			c.addSize(size * sizePerReadByte)
 		}
-		c.charge(size*sizePerReadByte, systemCallTime+time.Duration(size*sizePerReadByte)*timePerReservedByte)
 	} else if c.charge(size*sizePerReadByte, systemCallTime+time.Duration(size)*timePerReadByte) {
 		c.startDecoding(size)
 	}
@@ -129,24 +125,6 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	return size, err
-}
-
-// hasWaitedTooLong reports whether the bytes just read get their turn more than maxWaitTime after they arrived, on a
-// listener that is short of CPU time. A queue that is served oldest first would otherwise grow until each
-// handshake ends just as its client leaves, and then no connection is reused, so it never drains.
-func (c *Conn) hasWaitedTooLong() bool {
-	budget := c.listener.cpuBudget
-	tokens := budget.Tokens()
-	waitTime := time.Duration(max(-tokens, 0) / float64(budget.Limit()) * float64(time.Second))
-	if raw, err := c.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { waitTime += getDataAge(descriptor) }) // It fails only after Close.
-	}
-	if waitTime > maxWaitTime && tokens > float64(budget.Burst())/2 {
-		// A few connections survive a pause. More exhaust the budget, also if the process gets less CPU time than that assumes.
-		c.listener.chargeTime(maxBurstTime / 10)
-		return false
-	}
-	return waitTime > maxWaitTime
 }
 
 // startDecoding waits until few other bytes are being decoded. One TLS record can start 1,000 HTTP/2
@@ -173,7 +151,6 @@ func (c *Conn) finishDecoding() {
 func (c *Conn) Write(data []byte) (int, error) {
 	if !c.isAnswered.Swap(true) && c.IsLimited() {
 		l := c.listener
-		l.chargeTime(handshakeTime)
 		l.limiter.mutex.Lock()
 		if c.queue != nil {
 			c.joinQueue(&l.answered)
@@ -209,6 +186,9 @@ func (c *Conn) evict() {
 	}
 	limiter.mutex.Unlock()
 	if isQueued {
+		if c.isWaiting.Load() {
+			c.sendBusyAlert()
+		}
 		c.socket.Close()
 	}
 }

@@ -30,12 +30,10 @@ const (
 	// client sends its first bytes at once, and needs a round trip after the answer.
 	minAcceptedLifetime = 25 * time.Millisecond
 	minAnsweredLifetime = 250 * time.Millisecond
-	// cpuShare is the part of the CPUs that the unauthenticated connections of one listener may use.
+	// cpuShare is the part of the CPUs that the handshakes of one listener may use, and likewise the other work of its unauthenticated connections.
 	cpuShare = 0.2
 	// maxBurstTime is the CPU time that an idle listener may use at once.
 	maxBurstTime = 50 * time.Millisecond
-	// maxWaitTime leaves a client with a timeout of 1 s the time for its handshake and its request.
-	maxWaitTime = 300 * time.Millisecond
 )
 
 // Limiter is safe for concurrent use. Its zero value is ready to use.
@@ -60,10 +58,12 @@ type queue struct {
 type listener struct {
 	net.Listener
 	limiter *Limiter
-	// cpuBudget has one token per microsecond. Accepts and reads wait for it in
-	// one order, so connections arrive no faster than their handshakes finish.
+	// cpuBudget has one token per microsecond. Accepts and reads wait for it in one order. Key exchanges
+	// have their own, so that a client which waits for one is accepted and hears of the node.
 	cpuBudget *rate.Limiter
-	decoding  *semaphore.Weighted
+	// An HTTP/1.1 client opens a connection for each request that finds none idle, so those wait apart from the others.
+	multiplexedHandshakes, http1Handshakes handshakeQueue
+	decoding                               *semaphore.Weighted
 	// The Limiter's mutex guards the fields below. A connection moves from accepted to
 	// answered at the first write, so silent connections do not displace handshakes.
 	accepted, answered queue
@@ -72,16 +72,19 @@ type listener struct {
 
 // LimitListener returns a listener whose connections are *Conn values. inner must be a TCP or Unix listener.
 func (l *Limiter) LimitListener(inner net.Listener) net.Listener {
-	tokensPerSecond := cpuShare * float64(processors.GetMaxCount()) * float64(time.Second.Microseconds())
-	limited := &listener{
-		Listener: inner, limiter: l, decoding: semaphore.NewWeighted(maxDecodingSize),
-		cpuBudget: rate.NewLimiter(rate.Limit(tokensPerSecond), int(maxBurstTime.Microseconds())),
-	}
+	limited := &listener{Listener: inner, limiter: l, decoding: semaphore.NewWeighted(maxDecodingSize), cpuBudget: newCPUBudget()}
+	limited.http1Handshakes.budget = newCPUBudget()
+	limited.multiplexedHandshakes.budget = limited.http1Handshakes.budget
 	limited.accepted.minLifetime, limited.answered.minLifetime = minAcceptedLifetime, minAnsweredLifetime
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.queues = append(l.queues, &limited.accepted, &limited.answered)
 	return limited
+}
+
+func newCPUBudget() *rate.Limiter {
+	tokensPerSecond := cpuShare * float64(processors.GetMaxCount()) * float64(time.Second.Microseconds())
+	return rate.NewLimiter(rate.Limit(tokensPerSecond), int(maxBurstTime.Microseconds()))
 }
 
 // GetCounts returns the number of unauthenticated connections that are open, and of those that were evicted.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 func (t *Transport) runListener() {
-	tlsConfig := t.config.Identity.NewPeerServerConfig()
+	tlsConfig := connlimit.LimitHandshakes(t.config.Identity.NewPeerServerConfig())
 	refusalLog := rate.Sometimes{Interval: refusalLogInterval}
 	logRefusal := func(err error) {
 		if t.ctx.Err() == nil {

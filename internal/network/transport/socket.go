@@ -36,8 +36,8 @@ type socket struct {
 	hasRead atomic.Bool
 	// readUptime is the time of the last such read, since processStartTime.
 	readUptime atomic.Int64
-	// hasBusyAlert is set by a read of connlimit.BusyAlert. It belongs to the reader.
-	hasBusyAlert bool
+	// onBusyAlert, unless it is nil, follows each read of connlimit.BusyAlert. It belongs to the reader.
+	onBusyAlert func()
 	// backlogTime is nil unless every read since then has filled its buffer.
 	backlogTime atomic.Pointer[time.Time]
 	// startTime precedes the TLS handshake.
@@ -111,8 +111,8 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		s.hasRead.Store(true)
 		s.readUptime.Store(int64(time.Since(processStartTime)))
 	}
-	if string(buffer[:size]) == connlimit.BusyAlert {
-		s.hasBusyAlert = true
+	if s.onBusyAlert != nil && connlimit.IsBusyAlert(buffer[:size]) {
+		s.onBusyAlert()
 	}
 	if size < len(buffer) {
 		s.backlogTime.Store(nil)

@@ -11,7 +11,14 @@ import (
 )
 
 // ErrBusy is the error of OpenStream after connlimit.BusyAlert.
-var ErrBusy = errors.New("the listener is busy and dropped the handshake")
+var ErrBusy = errors.New("the listener is busy and did not complete the handshake")
+
+type busyCallbackKey struct{}
+
+// WithBusyCallback returns a context with which OpenStream calls onBusyAlert for each connlimit.BusyAlert, while it still waits.
+func WithBusyCallback(ctx context.Context, onBusyAlert func()) context.Context {
+	return context.WithValue(ctx, busyCallbackKey{}, onBusyAlert)
+}
 
 // Stream is one framed TLS connection outside the group, with the non-blocking
 // writes of a member's connection. One goroutine reads; any may send.
@@ -36,8 +43,16 @@ func OpenStream(ctx context.Context, conn net.Conn, config *tls.Config, maxUnsen
 	if err == nil {
 		s.startBuffering()
 		s.beforeRead = func(bool) { s.flush() }
+		hasBusyAlert := false
+		s.onBusyAlert = func() {
+			if onBusyAlert, isSet := ctx.Value(busyCallbackKey{}).(func()); isSet {
+				onBusyAlert()
+			}
+			hasBusyAlert = true
+		}
 		secured := tls.Client(s, config)
 		if err = secured.HandshakeContext(ctx); err == nil {
+			s.onBusyAlert = nil
 			s.beforeRead = func(bool) {
 				s.beforeRead = nil
 				s.flush()
@@ -46,7 +61,7 @@ func OpenStream(ctx context.Context, conn net.Conn, config *tls.Config, maxUnsen
 		}
 		// This sends the alert, if there is one.
 		s.flush()
-		if s.hasBusyAlert {
+		if hasBusyAlert {
 			err = ErrBusy
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
@@ -52,5 +53,19 @@ func TestClientsThatRetryAtOnceCauseFewRefusalsPerSecond(t *testing.T) {
 		}
 		clients.Wait()
 		require.Less(t, int(refusalCount.Load())/durationS, 4*clientCount+500*processors.GetMaxCount())
+	})
+}
+
+func TestRefusalsStayPromptWhileClientsOpenConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := PaceRefusals(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusTooManyRequests) }))
+		request, start := httptest.NewRequest(http.MethodPost, "/", nil), time.Now()
+		handler.ServeHTTP(httptest.NewRecorder(), request.WithContext(connlimit.AttachConn(t.Context(), new(connlimit.Conn))))
+		for range promptRefusalsPerCPU*processors.GetMaxCount() + refusalsPerHandshake - 1 {
+			handler.ServeHTTP(httptest.NewRecorder(), request)
+		}
+		require.Zero(t, time.Since(start))
+		handler.ServeHTTP(httptest.NewRecorder(), request)
+		require.Equal(t, admission.RetryAfter, time.Since(start))
 	})
 }

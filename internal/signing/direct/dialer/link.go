@@ -63,6 +63,8 @@ type link struct {
 	isDegraded atomic.Bool
 	// awaitsAnswer is set from a start or a probe until the next frame.
 	awaitsAnswer atomic.Bool
+	// busyTimer ends the effect of the last busy alert. It belongs to maintainConnection.
+	busyTimer *time.Timer
 }
 
 func (l *link) getAddress() string { return l.pool.config.GetTopology().FindMember(l.node).APIAddress }
@@ -126,6 +128,20 @@ func (l *link) recordDial(err error) {
 	l.closedDialCount.Store(0)
 }
 
+// recordBusyAlert makes the member count as alive for policy.RequestTimeout, within which a busy listener repeats its alert.
+func (l *link) recordBusyAlert() {
+	reportBusy := func(isBusy bool) {
+		if l.stream.Load() == nil {
+			l.coordinator.RecordCondition(policy.Condition{Member: l.seat, IsDegraded: l.isDegraded.Load(), IsBusy: isBusy})
+		}
+	}
+	if l.busyTimer != nil {
+		l.busyTimer.Stop()
+	}
+	reportBusy(true)
+	l.busyTimer = time.AfterFunc(policy.RequestTimeout, func() { reportBusy(false) })
+}
+
 // isFiltered reports whether a firewall seems to close or drop the direct handshakes. It may still pass HTTP.
 func (l *link) isFiltered() bool { return l.closedDialCount.Load() >= minFilteredDialCount }
 
@@ -144,7 +160,7 @@ func (l *link) openConnection() (needsSuccessor <-chan struct{}, err error) {
 	defer cancel()
 	tlsConfig := pki.NewClientConfig(config.Roots, l.node)
 	tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{direct.ProtocolName}, true
-	stream, err := transport.OpenStream(ctx, conn, tlsConfig, maxClientUnsentSize)
+	stream, err := transport.OpenStream(transport.WithBusyCallback(ctx, l.recordBusyAlert), conn, tlsConfig, maxClientUnsentSize)
 	if err != nil {
 		return nil, err
 	}
