@@ -223,6 +223,7 @@ func (n *node) serve(ctx context.Context) error {
 	server := apiserver.New(apiserver.Config{
 		Node: n.config.Node, Backend: backend{n}, Ring: n.ring, Direct: n.direct, Roots: n.identity.GetRoots(),
 		Dialer: n.dialer, Logger: n.logger, Registerer: n.registry, DataDirectory: n.config.DataDirectory, OnSignDenial: n.signing.AuditDenial,
+		OnUnreadRefusal: n.signing.CountRefusal,
 	})
 	tasks, ctx := errgroup.WithContext(ctx)
 	if n.config.AdminListen != "" {

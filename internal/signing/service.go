@@ -16,6 +16,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
@@ -80,9 +81,14 @@ func (s *Service) AuditDenial(request *auth.Request, code apierror.Code) {
 func (s *Service) CheckCapacity(ctx context.Context, request *auth.Request) error {
 	err := s.Coordinator.CheckCapacity(request)
 	if err != nil && !retry.IsRepeated(ctx) {
-		s.results.recordResult(request.KeyID.Scheme, 0, err)
+		s.CountRefusal(request.KeyID.Scheme, err)
 	}
 	return err
+}
+
+// CountRefusal counts a request that was refused before it reached the coordinator.
+func (s *Service) CountRefusal(scheme keyid.Scheme, err error) {
+	s.results.recordResult(scheme, 0, err)
 }
 
 // Receive handles a payload from an authenticated and authorized member, and

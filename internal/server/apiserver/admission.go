@@ -59,6 +59,7 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 		return nil, err
 	}
 	connlimit.GetConn(ctx).MarkAuthenticated()
+	s.recordCredential(ctx, request.CredentialID)
 	credential, _ := request.FindCredential(current.Topology) // verifyCredential has found it.
 	if err := s.chargeRequest(ctx, credential, request); err != nil {
 		if operation == auth.Sign {

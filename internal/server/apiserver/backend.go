@@ -12,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/importshare"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
@@ -75,6 +76,8 @@ type Config struct {
 	DataDirectory string
 	// OnSignDenial, unless it is nil, receives each admitted signing request that the node denies without asking a signer.
 	OnSignDenial func(*auth.Request, apierror.Code)
+	// OnUnreadRefusal, unless it is nil, counts a signing request that was refused before it was decoded, under the scheme of the last that was not.
+	OnUnreadRefusal func(keyid.Scheme, error)
 	// Registerer receives the request metrics. It may be nil.
 	Registerer prometheus.Registerer
 }

@@ -126,7 +126,9 @@ func (s *Server) serveListKeys(ctx context.Context, request *auth.Request) (*dil
 }
 
 func (s keyService) Sign(ctx context.Context, message *dilmunv1.SignRequest) (*dilmunv1.SignResponse, error) {
-	return handleRequest(ctx, s.Server, auth.Sign, message, handler[dilmunv1.SignResponse]{s.serveSign, apiwire.SendSign})
+	response, err := handleRequest(ctx, s.Server, auth.Sign, message, handler[dilmunv1.SignResponse]{s.serveSign, apiwire.SendSign})
+	recordSignAnswer(ctx, message.GetKeyId(), err)
+	return response, err
 }
 
 func (s *Server) serveSign(ctx context.Context, request *auth.Request) (*dilmunv1.SignResponse, error) {

@@ -20,6 +20,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
+	"github.com/dilmun-keyvault/dilmun/internal/network/http2filter"
 	"github.com/dilmun-keyvault/dilmun/internal/server/apihandler"
 	"github.com/dilmun-keyvault/dilmun/internal/server/placement"
 )
@@ -58,6 +60,9 @@ type Server struct {
 	// rateLimitDenialCount counts the signing requests that got RateLimited.
 	rateLimitDenialCount atomic.Uint64
 	drainLeases          drainLeases
+	// refusalBudgets maps the ID of a proven credential to its *refusalBudget.
+	refusalBudgets sync.Map
+	unreadRefusals atomic.Pointer[unreadRefusals]
 	// credentialWaitCount counts the calls of verifyCredential that wait.
 	credentialWaitCount atomic.Int64
 }
@@ -89,6 +94,9 @@ func New(config Config) *Server {
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if s.refuseUnread(writer, request) {
+		return
+	}
 	writer.Header()[apiwire.TopologyVersionHeader] = []string{strconv.FormatUint(s.config.Backend.GetTopology().Version, 10)}
 	s.mux.ServeHTTP(writer, request)
 }
@@ -99,7 +107,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 	server := apihandler.NewServer(apihandler.PaceRefusals(s), s.config.Logger)
 	// net/http restarts its own idle timer when an HTTP/2 connection closes with open
 	// streams, and the timer then keeps the connection's memory for the whole timeout.
-	server.TLSConfig, server.WriteTimeout, server.ConnState = tlsConfig.Clone(), writeTimeout, newIdleCloser()
+	server.TLSConfig, server.WriteTimeout, server.ConnState = connlimit.LimitHandshakes(tlsConfig), writeTimeout, newIdleCloser()
+	server.TLSConfig.NextProtos, server.ConnContext = []string{"h2", "http/1.1"}, attachConnection
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	if s.config.Direct != nil {
@@ -109,7 +118,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 	tasks.Go(func() { s.sampleResults(ctx) })
 	tasks.Go(func() { s.placement.ConvertNamesInAdvance(ctx) })
 	tasks.Go(func() { s.placement.AnnounceInAdvance(ctx) })
-	err := apihandler.RunServer(ctx, server, signTimeout, func() error { return server.ServeTLS(listener, "", "") })
+	listener = http2filter.NewListener(listener, server.TLSConfig.Clone(), apihandler.IOTimeout, s.filterConnection)
+	err := apihandler.RunServer(ctx, server, signTimeout, func() error { return server.Serve(listener) })
 	cancel()
 	tasks.Wait()
 	s.router.Close()
