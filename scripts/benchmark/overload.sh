@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Overloads or disturbs one group that has 2 CPUs, from clients on other CPUs. Runs one scenario per line of its input:
 #   capacity RATE [FLAGS]              signatures per second while RATE, above the capacity, is offered; sets $capacity
-#   surge CAPACITY [FLAGS]             goodput at 2 and 10 times CAPACITY for SURGE_S (5) seconds each, against a phase at 1.3 times beside each
+#   surge CAPACITY [FLAGS]             goodput at 2 and 10 times CAPACITY for SURGE_S (5) seconds each, against a phase at 1.3 times beside each,
+#                                      and the time of another credential's `key disable` and of a revocation at 10 times
 #   fault CAPACITY ACTION NODES SECONDS [FLAGS]   FAULT_LOAD_PERCENT (60) of CAPACITY while NODES suffer kill, pause or isolate
 #   refresh RATE [FLAGS]               RATE while `key refresh` replaces all member keys
 #   fair RATE "OTHER_FLAGS" [FLAGS]    RATE from one credential, while a second one sends with OTHER_FLAGS
@@ -42,6 +43,13 @@ measure_capacity() {
   echo "  capacity: $capacity/s"
 }
 
+time_command() {
+  local start_ms
+  start_ms=$(get_time_ms)
+  taskset -c "$client_cpus" "$DILMUN" "$@" >/dev/null || echo "  $1 $2 failed"
+  echo "  $1 $2: $(($(get_time_ms) - start_ms)) ms"
+}
+
 # The CPUs' speed varies, so each surge is compared with the better of the phases before and after it, without that phase's
 # first second. A phase that refused nothing was below the capacity, which would flatter the result.
 measure_surge() {
@@ -49,7 +57,16 @@ measure_surge() {
   for phase in 13:4 "20:$surge_s" 13:4 "100:$surge_s" 13:4 5:3; do
     schedule+="${time_s}s:$(($1 * ${phase%:*} / 10)),$((time_s += ${phase#*:}))s:$(($1 * ${phase%:*} / 10)),"
   done
-  run_bench main --schedule "${schedule%,}" "${@:2}"
+  # The generator creates its history when all clients are connected.
+  rm -f "$work_directory/history"
+  "$DILMUN" credential add "revoked-$((++surge_count))" --role read --out "$work_directory/revoked-$surge_count" >/dev/null
+  run_bench main --history "$work_directory/history" --schedule "${schedule%,}" "${@:2}" &
+  while [[ ! -e $work_directory/history ]] && kill -0 $!; do sleep 0.1; done
+  sleep $((9 + surge_s))
+  time_command key disable "$spare_key" --profile "$work_directory/other-credential/profile.json"
+  time_command credential revoke "revoked-$surge_count"
+  wait $!
+  "$DILMUN" key enable "$spare_key" >/dev/null
   query_seconds "$surge_s"' as $length | def get_mean: map(.count) | add / length;
     def get_goodput($start): ([.[$start - 3:$start], .[$start + $length + 1:$start + $length + 4]] | max_by(get_mean)) as $reference |
       "\(100 * (.[$start:$start + $length] | get_mean) / ($reference | get_mean) | round)% of \($reference | get_mean | round)/s" +
@@ -79,15 +96,12 @@ measure_fault() {
 }
 
 measure_refresh() {
-  local start_ms
   # The generator creates its history when all clients are connected.
   rm -f "$work_directory/history"
   run_bench main --history "$work_directory/history" --warmup 3s --duration 18s --rate "$1" "${@:2}" &
   while [[ ! -e $work_directory/history ]] && kill -0 $!; do sleep 0.1; done
   sleep 2
-  start_ms=$(get_time_ms)
-  taskset -c "$client_cpus" "$DILMUN" key refresh "$(head -1 "$keys" | jq -r .key_id)" >/dev/null || echo "  key refresh failed"
-  echo "  key refresh: $(($(get_time_ms) - start_ms)) ms"
+  time_command key refresh "$(head -1 "$keys" | jq -r .key_id)"
   wait $!
   print_seconds
 }
@@ -105,7 +119,8 @@ measure_load() { run_bench main "$@" && print_seconds; }
 
 taskset -c "$server_cpus" "$DILMUN" cluster up --dir "$cluster" >/dev/null
 create_keys --keys 3000 >/dev/null
-"$DILMUN" credential add other --role sign,read --out "$work_directory/other-credential" >/dev/null
+"$DILMUN" credential add other --role sign,read,operate --out "$work_directory/other-credential" >/dev/null
+spare_key=$("$DILMUN" key create --scheme ed25519 --json | jq -r .key_id) surge_count=0
 socket=$work_directory/agent/socket
 taskset -c "$client_cpus" "$DILMUN" agent --socket "$socket" >/dev/null &
 agent_pid=$!
