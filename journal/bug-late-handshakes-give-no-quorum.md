@@ -1,4 +1,4 @@
-# New clients of a saturated group get `no_quorum` (open)
+# New clients of a saturated group get `no_quorum`
 
 A model found it on real processes. With a healthy group on one core, 132 to 235 of 300 new clients got `no_quorum` for `GetKey`, and 175 to 294 for `EnableKey`. With 50 clients none did.
 
@@ -22,4 +22,20 @@ The earlier runs may have starved their clients too: on 2 cores, calls with a ti
 | failed: accepts have their own CPU budget | 8 | 0, but 259 timed out after 30 s | 15 | 262 |
 | failed: no redial for 0.5 s after an alert | 0 | 0, but it took 24 s | 0 | 9 |
 
-With their own budget, the accepts fed so many drops that the members had no time for their log. **Still open:** a client that gets no byte from any member within its timeout cannot tell them from paused ones.
+With their own budget, the accepts fed so many drops that the members had no time for their log. It stayed open that a client that gets no byte from any member within its timeout cannot tell them from paused ones.
+
+## The fix
+
+Accepts waited in one order with the key exchanges, and a dropped client dialed again at once. Now a key exchange waits for its turn after the hello is parsed, with its own budget, and the newest goes first.
+One whose client has left takes no turn. After every 4, the process serves its open connections. The client gets the busy alert 0.3, 1.3 and 2.3 s after its hello, and keeps its connection. The direct dialer passes each alert to the policy, where it counts for 1.65 s.
+
+| `no_quorum`; successes, in single runs with the group on one core | 300 `GetKey` | 300 `EnableKey` | 400 `Sign` | 600 `GetKey` | 1,000 `GetKey` |
+| --- | --- | --- | --- | --- | --- |
+| before | 0; 124 | 0; 300 in 12.6 s | 0; 61 | 12; 0 | 0; 27 |
+| failed: a handshake starts at once while the budget lasts | 22; 106 | 119; 181 | | 352; 17 | 490; 2 |
+| only if its hello is younger than 20 ms | 0; 170 | 0; 300 in 6.6 s | 0; 264 | 0; 34 | 489; 15 |
+| and a poll of the network before each turn | 0; 22 | 0; 300 in 4.7 s | 0; 400 | 0; 41 | 112; 61 |
+
+The wrong guess was that the budget shows a busy process. Seven on one core never exhaust it, so their handshakes waited in the scheduler, without an alert.
+
+`TestWaitingClientHearsOfTheNodeAndKeepsItsConnection` and `TestNewestHandshakeWhoseClientWaitsGetsTheTurn` fail with the drop and the old order, and `TestMembersWhoseHandshakesWaitAreNoOutage` without the dialer's report.

@@ -67,3 +67,28 @@ Members grant no credits for lookups, so each client now halves its own while th
 | now | 350 to 590 | 2,410 to 2,650 | 0 |
 
 The first 3 s still time out. That run preceded the rule that a lone late lookup changes nothing.
+
+## Refusing unread
+
+With 7 nodes on one core, 10 times the capacity left 6% of the goodput for gRPC, 2% for JSON and 6% for HTTP/1.1. Single runs at about 6,500 per second, where the group signs 650 to 750:
+
+| option | gRPC; JSON, signed per second | cost of a refusal, µs |
+| --- | --- | --- |
+| The capacity check on a cheap parse of the body, with a cached response | 200; 15 | 144; 167 on an idle core |
+| The same, and a refused connection is read only every 100 ms | 90 to 300; 55 to 115 | about 65; 105 |
+| **A budget of decoded refusals, and a filter below net/http** | 400 to 600; 240 to 400, after the first backlog | 9; 25 in the filter |
+
+The wrong guess was that Connect's decoding matters most. Cold caches and net/http's three goroutines per request do.
+
+A credential may cause 2 decoded refusals per other answer, and 100 per second. So up to 3 times the capacity nothing changes, and a busy key still delays no other. Beyond that, its `Sign` calls are refused without regard to their keys.
+Only a connection that has proven exactly one credential is charged, so a claim harms no other credential, and a proxy or a forwarding node is exempt.
+
+`network/http2filter` is not the connection loop that was rejected above. net/http still runs the protocol, and until the filter's first answer on a connection, which needs a credential, it gets the client's bytes unchanged.
+Afterwards request headers are encoded anew without a table, and the client's window updates first repay the filter's answers. A client with a connection window below 4 MiB gets JSON refusals from the handler instead.
+
+`TestFloodIsRefusedUnreadInEveryProtocol` fails without the budget.
+
+## What stays open
+
+Until a member has [found the overload](backlog-rule.md), it verifies and queues up to 2,048 requests, most of which expire. With 7 members on one core that takes 2 to 3 s, in which little is signed and some calls time out.
+`TestFloodIsRefusedBeforeItsFirstRequestsExpire` is expected to fail. The agent has no filter, and a TypeScript thread that falls behind is still refused until it has caught up.
