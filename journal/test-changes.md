@@ -981,4 +981,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Enroll groups from a moved root", "Let a client discard a refused topology" | The expected failure `TestSecondMoveOfTheRootKeepsBothEnrollments` is replaced by a test of the refused enrollment. The client's test polls until the topology changes, and its second group holds the refused document. | No merge can keep both groups, and the refusal of the move keeps its test. The client's test also makes calls during and after the change. |
 | "Let a group converge beside the alert of a return" | The convergence check ignores the new alert `member_readmitted`, which lasts a day. | It still requires the end of every alert that it required before. `TestCatchUpBetweenTwoAbsencesResetsTheAbsence` raises the new one. |
 | "Change a test: the stale coordinator states that it is the cause", "Add expected failures for a burst beside a load, and a false epoch switch" | The stale member's refusal in `TestStaleCoordinatorCausesNoRefusalAfterAnOutage` has the note that a real one now sends. `requireJointSwitches` checks the longest skew at its end. | Without the note, that refusal equals those of the outage, whose extra attempts another test bounds. No limit changed. A second model checked both. |
-| "Change tests: remove three that require a busy listener to drop connections" | They required the drop after 300 ms, which the expected failure `TestBusyListenerReadsTheRequestOfANewClient` forbade. That test is now plain and unchanged. | `connlimit/handshake_linux_test.go` tests the alert, the order, the eviction and the budget of the handshakes that wait instead. |
+| "Change tests: remove three that require a busy listener to drop connections" | They required the drop after 300 ms, which the expected failure `TestBusyListenerReadsTheRequestOfANewClient` forbade. That test is now plain and unchanged. | `connlimit/handshake_linux_test.go` tests the alert, the order, the eviction and the budget of the handshakes that wait instead. A second model checked it. |

@@ -228,6 +228,7 @@ func (c *Conn) filterHeaders(header http2.FrameHeader) {
 }
 
 // discardFrame takes a frame of a hidden stream. The answer follows the end of the request, so that no side resets the stream.
+// The stream's own window is never refunded. The server's initial one, of 1 MiB, exceeds every valid request.
 func (c *Conn) discardFrame(header http2.FrameHeader) error {
 	refundSize, response := 0, c.hidden[header.StreamID]
 	if header.Type == http2.FrameData {

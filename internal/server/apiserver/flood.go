@@ -67,8 +67,8 @@ func (b *refusalBudget) recordAnswer(scheme keyid.Scheme, isRefusal bool, now ti
 
 // apiConnection is the state of one connection of the API.
 type apiConnection struct {
-	// budget is that of the first credential that the connection has proven. It applies until the connection proves another,
-	// so a claim charges no other credential, and a proxy's or a node's connection is refused nothing for one of its callers.
+	// budget is that of the first credential that the connection has proven. So a claim charges no other credential.
+	// It applies until the connection proves another, as that of a proxy does once a call of the second has won a token.
 	budget   atomic.Pointer[refusalBudget]
 	isShared atomic.Bool
 	// prepaidCount calls have taken their tokens in the HTTP/2 filter, and have yet to reach the handler.
@@ -106,9 +106,9 @@ func (c *apiConnection) getBudget() *refusalBudget {
 	return c.budget.Load()
 }
 
-// recordCredential follows the verification of a request.
+// recordCredential follows the verification of a request. SDKs and forwarding nodes limit themselves, so they get no budget.
 func (s *Server) recordCredential(ctx context.Context, credentialID string) {
-	if c := getConnection(ctx); c != nil {
+	if c := getConnection(ctx); c != nil && !isDirect(ctx) {
 		budget, isKnown := s.refusalBudgets.Load(credentialID)
 		if !isKnown {
 			budget, _ = s.refusalBudgets.LoadOrStore(credentialID, new(refusalBudget))
@@ -120,14 +120,15 @@ func (s *Server) recordCredential(ctx context.Context, credentialID string) {
 }
 
 // recordSignAnswer takes the result of a call of Sign. One whose caller has left was no useful work.
-func recordSignAnswer(ctx context.Context, keyID string, err error) {
+// Another group's refusal counts as an answer, so that its overload refuses no call for this group.
+func (s *Server) recordSignAnswer(ctx context.Context, keyID string, err error) {
 	if budget := getConnection(ctx).getBudget(); budget != nil && ctx.Err() == nil {
 		var id keyid.ID
 		isRefusal := apierror.GetCode(err) == apierror.Overloaded
 		if isRefusal {
 			id, _ = keyid.Parse(keyID) // Only a valid request is refused.
 		}
-		budget.recordAnswer(id.Scheme, isRefusal, time.Now())
+		budget.recordAnswer(id.Scheme, isRefusal && id.Group == s.group, time.Now())
 	}
 }
 

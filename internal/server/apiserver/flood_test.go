@@ -15,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/server/apiserver"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
@@ -82,4 +83,21 @@ func TestFloodIsRefusedUnreadInEveryProtocol(t *testing.T) {
 	time.Sleep(admission.RetryAfter)
 	_, err := apiwire.SendSign(t.Context(), keys, request)
 	require.NoError(t, err, "after the delay that the refusals have asked for")
+}
+
+func TestOverloadOfAnotherGroupRefusesNothingUnread(t *testing.T) {
+	t.Parallel()
+	var unreadCount atomic.Int64
+	cluster := apitest.StartCluster(t, 2, func(config *apiserver.Config) {
+		config.OnUnreadRefusal = func(keyid.Scheme, error) { unreadCount.Add(1) }
+	})
+	request, keys := signRequest(auth.Request{Operation: auth.Sign, KeyID: createKey(t, cluster, 1)}), connectNode(t, cluster, 0)
+	for _, node := range cluster.Nodes[seat.Count:] {
+		node.SetFaults(apitest.Faults{Err: apierror.NewOverloaded(admission.RetryAfter, "the queue is full")})
+	}
+	for range 600 {
+		_, err := apiwire.SendSign(t.Context(), keys, request)
+		require.Equal(t, apierror.Overloaded, getCode(err), err)
+	}
+	require.Zero(t, unreadCount.Load())
 }

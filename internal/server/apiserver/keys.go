@@ -127,7 +127,7 @@ func (s *Server) serveListKeys(ctx context.Context, request *auth.Request) (*dil
 
 func (s keyService) Sign(ctx context.Context, message *dilmunv1.SignRequest) (*dilmunv1.SignResponse, error) {
 	response, err := handleRequest(ctx, s.Server, auth.Sign, message, handler[dilmunv1.SignResponse]{s.serveSign, apiwire.SendSign})
-	recordSignAnswer(ctx, message.GetKeyId(), err)
+	s.recordSignAnswer(ctx, message.GetKeyId(), err)
 	return response, err
 }
 
