@@ -182,6 +182,11 @@ func (c *nodeRestoreKeysCommand) readBranch(session *operatorSession) (*groupsta
 	if ids := branch.ListUndoneRevocations(session.Topology.Topology); len(ids) > 0 {
 		return nil, fmt.Errorf("the credentials %q were revoked on the lost branch, and are valid again; run `dilmun credential revoke ID` for each, and repeat this command", ids)
 	}
+	if logged := branch.GetLoggedTopology(); logged != nil {
+		for _, name := range logged.ListLostChanges(session.Topology) {
+			fmt.Fprintf(os.Stderr, "dilmun: the topology lacks the lost branch's order for %s; repeat it if it still applies\n", name)
+		}
+	}
 	return branch, nil
 }
 

@@ -124,7 +124,7 @@ func (s *State) summarizeRoutes() *routeSummary {
 	return summary
 }
 
-// ListUndoneRevocations returns the credentials of current that a single operator has revoked in this log.
+// ListUndoneRevocations returns the credentials of current that a single operator or an order has revoked in this log.
 func (s *State) ListUndoneRevocations(current *topology.Topology) (ids []string) {
 	logged := s.GetLoggedTopology()
 	for _, id := range s.RevokedCredentials {
@@ -132,5 +132,9 @@ func (s *State) ListUndoneRevocations(current *topology.Topology) (ids []string)
 			ids = append(ids, id)
 		}
 	}
-	return ids
+	if logged != nil {
+		ids = append(ids, logged.ListRevokedCredentials(current)...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
