@@ -12,6 +12,9 @@ occupy the control goroutine, with 102,400 delays in 100 full shards and no cach
 | A lost log cancels the deletions | 9,818 ms | 3,382 ms |
 | A lost log cancels the recoveries | 26,030 ms | 3,029 ms |
 
+A model tester then showed on real processes of 3b50f466 that 30,000 due recoveries put all 7 members into a crash loop at 2 GiB, because each audit record kept its own copy of a shard.
+The fixed code started on that data, completed all of them, and peaked at 126 MiB.
+
 **Causes.** Each completed delay computes its key's ID for the audit log, and each erasure subtracts a public key: about 45 µs together.
 Each recovery copied its shard's map in the two ticks after its start, and each cancelled delay copied its shard. The search for erasable slots was quadratic in a shard.
 

@@ -78,7 +78,10 @@ func TestTickDefersTheDelaysBeyondItsLimit(t *testing.T) {
 	for kind, addDelays := range delayKinds {
 		t.Run(kind, func(t *testing.T) {
 			f := newDueDelaysFixture(t, groupstate.FormatVersion, addDelays)
-			require.Len(t, f.applyCommand(f.buildTick(seat.Full)).KeyChanges, groupstate.MaxTickKeyCount)
+			effects := f.applyCommand(f.buildTick(seat.Full))
+			require.Len(t, effects.KeyChanges, groupstate.MaxTickKeyCount)
+			// Each change keeps the copy of the shard that its key was read from.
+			require.LessOrEqual(t, len(effects.ChangedShards), 2*tickShardCount)
 			f.State = f.cloneState(t)
 			require.True(t, f.State.HasDeferredWork())
 			require.Len(t, f.applyCommand(f.buildTick(seat.Full)).KeyChanges, 2*topology.MaxShardSize)
