@@ -1,14 +1,18 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
 	"slices"
+	"strings"
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 )
 
 // maxSessionDraftCount takes about 20 MB.
@@ -36,7 +40,7 @@ func (a *Agent) Delegate(ctx context.Context, message *dilmunv1.DelegateRequest)
 	id, _ := keyid.Parse(message.GetKeyId()) // draftCertificate has parsed it.
 	clusterID := a.client.topology.Load().ClusterID
 	certificate.OwnerSignature = message.GetOwnerSignature()
-	applySessionMargin(certificate, func() bool { return ownership.IsSignedByOwner(certificate, clusterID, id, key.Owner) })
+	applySessionMargin(certificate, func() bool { return isSignatureOf(certificate.BuildStatement(clusterID, id), certificate.OwnerSignature, key.Owner) })
 	response := &dilmunv1.DelegateResponse{Statement: string(certificate.BuildStatement(clusterID, id))}
 	if err := certificate.Validate(); err != nil {
 		return nil, err
@@ -60,4 +64,16 @@ func applySessionMargin(certificate *auth.SessionCertificate, isSigned func() bo
 		}
 	}
 	certificate.ExpiresAtMS = expiriesMS[0]
+}
+
+// isSignatureOf reports whether signature is for statement. Of a passkey's assertion it reads only the challenge, because the client links no WebAuthn code. Signers verify the rest.
+func isSignatureOf(statement, signature []byte, owner auth.Owner) bool {
+	var assertion struct{ ClientDataJSON string }
+	if json.Unmarshal(signature, &assertion) == nil {
+		clientData, _ := base64.RawURLEncoding.DecodeString(strings.TrimRight(assertion.ClientDataJSON, "=")) // Signers refuse another encoding.
+		challenge := sha256.Sum256(statement)
+		return bytes.Contains(clientData, base64.RawURLEncoding.AppendEncode(nil, challenge[:]))
+	}
+	set, _ := owner.DecodeSet() // After an error the set is empty.
+	return slices.ContainsFunc(set.Owners, func(member []byte) bool { return auth.Owner(member).VerifySignature(statement, signature) })
 }

@@ -2,6 +2,9 @@ package client_test
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,7 +35,7 @@ func TestLongestSessionAllowsForAClockOffset(t *testing.T) {
 	require.LessOrEqual(t, longest, memberClock.Add(client.MaxSessionLifetime).UnixMilli())
 }
 
-// Each second call reaches another agent. The last two cases follow a first call that has decided otherwise.
+// Each second call reaches another agent. The last cases follow a first call that has decided otherwise.
 func TestLongestSessionOfTheAgentAllowsForAClockOffset(t *testing.T) {
 	_, sdk := startCluster(t, 1)
 	owner, sessionKey := apitest.DeriveKey("owner"), apitest.DeriveKey("session")
@@ -61,5 +64,10 @@ func TestLongestSessionOfTheAgentAllowsForAClockOffset(t *testing.T) {
 	certificate.ExpiresAtMS = longest.UnixMilli()
 	completeStatement(longest, certificate.BuildStatement(apitest.ClusterID, id))
 	certificate.ExpiresAtMS = shorter.UnixMilli() - margin
-	completeStatement(shorter, certificate.BuildStatement(apitest.ClusterID, id))
+	statement := certificate.BuildStatement(apitest.ClusterID, id)
+	completeStatement(shorter, statement)
+
+	challenge, encode := sha256.Sum256(statement), base64.RawURLEncoding.EncodeToString
+	assertion := fmt.Appendf(nil, `{"clientDataJSON":%q}`, encode(fmt.Appendf(nil, `{"challenge":%q}`, encode(challenge[:]))))
+	require.Equal(t, string(statement), delegate(shorter, assertion).GetStatement(), "a passkey's assertion")
 }

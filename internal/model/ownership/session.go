@@ -70,12 +70,6 @@ func checkSessionLimits(certificate *auth.SessionCertificate, id keyid.ID, findL
 	return limits, nil
 }
 
-// IsSignedByOwner reports whether a member of owner has signed certificate for the key id.
-func IsSignedByOwner(certificate *auth.SessionCertificate, clusterID string, id keyid.ID, owner auth.Owner) bool {
-	_, err := new(SessionVerifier).verifyCertificate(certificate, certificate.BuildStatement(clusterID, id), owner)
-	return err == nil
-}
-
 func (v *SessionVerifier) verifyCertificate(certificate *auth.SessionCertificate, statement []byte, owner auth.Owner) (auth.Owner, error) {
 	var partHashes [3 * sha256.Size]byte
 	for index, part := range [...][]byte{statement, owner, certificate.OwnerSignature} {
