@@ -982,3 +982,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Let a group converge beside the alert of a return" | The convergence check ignores the new alert `member_readmitted`, which lasts a day. | It still requires the end of every alert that it required before. `TestCatchUpBetweenTwoAbsencesResetsTheAbsence` raises the new one. |
 | "Change a test: the stale coordinator states that it is the cause", "Add expected failures for a burst beside a load, and a false epoch switch" | The stale member's refusal in `TestStaleCoordinatorCausesNoRefusalAfterAnOutage` has the note that a real one now sends. `requireJointSwitches` checks the longest skew at its end. | Without the note, that refusal equals those of the outage, whose extra attempts another test bounds. No limit changed. A second model checked both. |
 | "Change tests: remove three that require a busy listener to drop connections" | They required the drop after 300 ms, which the expected failure `TestBusyListenerReadsTheRequestOfANewClient` forbade. That test is now plain and unchanged. | `connlimit/handshake_linux_test.go` tests the alert, the order, the eviction and the budget of the handshakes that wait instead. A second model checked it. |
+| "Change two tests that asserted the early end" | `TestSessionSignsUntilItsExpiryAndNoLongerThan30Days` and `TestCertificateMayNameTheSuccessorOfItsSignedGeneration` require a signature until the expiry, and none beyond the generation's last expiry. | They asserted [the early end](bug-session-lifetime.md#the-fix-ended-honest-certificates-early). The certificate that must never sign is postdated by 50 minutes instead of 1 s; an expected failure has the smaller case. |
