@@ -47,8 +47,8 @@ func (d *defaultNamespace) readProfile(profile *Profile, signed *topology.Signed
 	d.needsTopology.Store(d.name != "" || credential == nil)
 }
 
-// selectName reports whether the profile determines the default for credential, which is nil if the newest topology lacks it.
-func (d *defaultNamespace) selectName(credential *topology.Credential) (name string, isUnambiguous bool) {
+// selectName reports whether the profile determines the default for credential, which is nil if newest lacks it.
+func (d *defaultNamespace) selectName(newest *topology.Signed, credential *topology.Credential) (name string, isUnambiguous bool) {
 	switch present := normalizeNamespace(credential.GetOnlyNamespace()); {
 	case d.isExplicit || credential == nil:
 		return d.name, true
@@ -58,6 +58,9 @@ func (d *defaultNamespace) selectName(credential *topology.Credential) (name str
 	// The profile was written for this authorization. A later one of the same ID has a higher AddedVersion.
 	case d.nextVersion != 0 && credential.AddedVersion <= d.nextVersion:
 		return present, true
+	// The versions in between may have added and revoked that authorization, and release 82e9f125 sets no FirstNamespace.
+	case d.nextVersion != 0 && credential.AddedVersion >= d.nextVersion+2 && newest.IsUnrecorded(credential.AddedVersion):
+		return d.name, false
 	default:
 		return d.name, present == d.name
 	}
@@ -79,7 +82,8 @@ func (c *Client) getSelectedNamespace() string {
 
 // GetNamespace is ResolveNamespace without its checks and without the network.
 func (c *Client) GetNamespace() string {
-	name, _ := c.defaultNamespace.selectName(c.topology.Load().FindCredential(c.credentialID))
+	newest := c.topology.Load()
+	name, _ := c.defaultNamespace.selectName(newest, newest.FindCredential(c.credentialID))
 	return cmp.Or(c.getSelectedNamespace(), name)
 }
 
@@ -100,11 +104,12 @@ func (c *Client) ResolveNamespace(ctx context.Context) (string, error) {
 			return "", ctx.Err()
 		}
 	}
-	credential := c.topology.Load().FindCredential(c.credentialID)
+	newest := c.topology.Load()
+	credential := newest.FindCredential(c.credentialID)
 	if credential != nil {
 		d.needsTopology.Store(false)
 	}
-	name, isUnambiguous := d.selectName(credential)
+	name, isUnambiguous := d.selectName(newest, credential)
 	if !isUnambiguous {
 		return "", apierror.New(apierror.InvalidArgument, `the default namespace is ambiguous: credential %q now covers %s, and the profile does not show that it had the same default before; `+
 			`add "namespace": "NAME" to the profile, with the namespace of its existing keys, or %q if they were created without one`, c.credentialID, credential.DescribeScope(), topology.DefaultNamespace)

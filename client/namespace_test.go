@@ -58,6 +58,7 @@ func TestDefaultNamespaceDependsOnlyOnTheProfile(t *testing.T) {
 		"before its approval":           {later: [][]string{fees}, expected: "fees"},
 		"older than its credential":     {later: [][]string{all, all}, expected: "default"},
 		"older, with one namespace":     {later: [][]string{all, fees}, expected: refused},
+		"widened by release 82e9f125":   {later: [][]string{fees, nil, all}, expected: refused},
 		"only seeds":                    {later: [][]string{all}, hasOnlySeeds: true, expected: "default"},
 		"only seeds, one namespace":     {later: [][]string{fees}, hasOnlySeeds: true, expected: "fees"},
 	} {

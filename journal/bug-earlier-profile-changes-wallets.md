@@ -35,3 +35,14 @@ No client can repair that order. With only seeds it has no earlier state, and a 
 The first must be refused, and the second must keep working. Refusing both was the earlier rule, which stopped unchanged profiles at the upgrade.
 
 **Tests.** `TestDirectoryThatMissedAnAuthorizationChangesNoDefaultNamespace`, and the case "only seeds, one namespace" of `TestDefaultNamespaceDependsOnlyOnTheProfile`, failed before.
+
+## An order of 82e9f125 moved the standard profile too
+
+A model tester showed this on real processes, in 2 of 2 runs. With several operators, the profile's topology precedes its credential. After that release's binary had widened the credential, one label gave a second wallet in `default`.
+
+**Fix.** The client refuses such a profile if that release has added the credential two or more versions after the profile's own order, which leaves room for an authorization and its revocation.
+
+**Cost.** It also refuses a profile of 82e9f125 whose credential that release has authorized again with the same default, or only after two other orders. Nothing tells those apart, and the error names the field to add.
+A profile whose `topology_file` has been replaced since shows as little as one with only seeds.
+
+**Test.** The case "widened by release 82e9f125" of `TestDefaultNamespaceDependsOnlyOnTheProfile` failed before.

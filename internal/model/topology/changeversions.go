@@ -55,6 +55,11 @@ func (t *Topology) mayHaveChanged(key string, sharedVersion uint64) bool {
 	return t.ChangeVersions == nil || max(t.ChangeVersions[unrecordedKey], t.ChangeVersions[key]) > sharedVersion
 }
 
+// IsUnrecorded reports whether version, which must be positive, may be the order of a release up to 82e9f125.
+func (t *Topology) IsUnrecorded(version uint64) bool {
+	return t.mayHaveChanged(unrecordedKey, version-1)
+}
+
 // MergeBodies gives t, the successor of base, the changes of the bodies that it supersedes: those of KeepChangesOf, and each setting,
 // placement and new credential that only the other side has changed. Call it after StartTerm.
 func (t *Topology) MergeBodies(base *Signed, conflictingBodies []*Signed) {
