@@ -40,7 +40,9 @@ func (a *Agent) Delegate(ctx context.Context, message *dilmunv1.DelegateRequest)
 	id, _ := keyid.Parse(message.GetKeyId()) // draftCertificate has parsed it.
 	clusterID := a.client.topology.Load().ClusterID
 	certificate.OwnerSignature = message.GetOwnerSignature()
-	applySessionMargin(certificate, func() bool { return isSignatureOf(certificate.BuildStatement(clusterID, id), certificate.OwnerSignature, key.Owner) })
+	applySessionMargin(certificate, func() bool {
+		return isSignatureOf(certificate.BuildStatement(clusterID, id), certificate.OwnerSignature, key.Owner)
+	})
 	response := &dilmunv1.DelegateResponse{Statement: string(certificate.BuildStatement(clusterID, id))}
 	if err := certificate.Validate(); err != nil {
 		return nil, err
