@@ -53,6 +53,10 @@ func (f *Files) RepairFiles() Loss {
 // WriteRescueCopy durably copies the data, and a lost keystore. A repetition adds what is missing, so the stores must stay idle until EraseRescueCopy.
 func (f *Files) WriteRescueCopy(loss Loss) error {
 	shardDirectory := filepath.Join(f.copyDirectory, dataPartName, ShardDirectoryName)
+	// The data directory has the shard files that the keystore opens, and copying thousands of them can outlast the process.
+	if loss.Keystore != nil && loss.Data == nil {
+		_ = f.writeKeystore(keystorePartName) // The call below repeats a failed attempt, and reports it.
+	}
 	// A keystore replaces the one of an earlier copy of the files, so the shard files that it opens precede it.
 	if f.Shards != nil {
 		if err := f.writePart(ShardDirectoryName, func() error { return f.Shards.WriteFiles(shardDirectory) }); err != nil {
