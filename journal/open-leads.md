@@ -13,24 +13,20 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 
 ## Possible outages
 
+- Three nodes that were upgraded from 9fe3d9d [stayed `catching_up`](bug-outage-refuses-unrelated-requests.md#nodes-that-wait-for-an-upgrade) beside 4 earlier ones, in 2 of 7 runs.
 - In the simulator, `--allow-unsigned` passes the refusal of a lost group's only copy that lacks its roster links. The holder then takes it, and no order makes its peers follow, because they need those links.
 - The independent check with seed 52 **failed** on the code of c582e5e, with 322 violations: 303 wrong or unexpected refusals during overloads, 17 other refusals, 1 answer after 2.17 s, and 1 deleted key's share that was not erased within 60 s.
   It ran beside a build, on a host that withheld up to 42% of the CPU time. Nobody proved that this caused the refusals, or that an erasure hold caused the last. It found no invalid signature among 54,587, and lost none of 1,221 keys.
 - Recorded loads on saturated cores had 712 refused signatures, 83 late answers and 6 unserved reads or changes among 202,000 requests. Nobody proved that the saturation caused them.
-- With all 7 nodes paused for 400 ms in every 500, one change and one lookup got `no_quorum`.
 - The independent check with seed 41 had 3 violations at f7cac17 or just before. Two ECDSA requests got `no_quorum` from exactly 4 current members, beside paused ones. One deleted key's share was not erased within 60 s, probably under an erasure hold.
   Both refusals came at the same instant, after 370 ms, and named no paused member as silent, so the pause had probably just ended. By reading, a member refuses that early only when it sheds load, and the SDK
   then asks no other only if its failover budget is empty. The record is gone, and 6 simulated pauses of 3 members under ECDSA load gave no refusal.
   An earlier run of that seed, with a load average above 150 on 32 cores, had about 4,100 violations of time limits and availability. A repair outlasted its limit, so the check skipped its last phase and counted every key as lost.
-- By reading, a lookup may fail if another group pauses for 1.2 to 1.5 s.
 - Recorded loads on overloaded cores had 239 refusals with 4 intact members, and 200 late answers, among 425,000 requests. Nobody traced them.
   Later loads within the cores' capacity had 3 among 106,000, from a [replaced seat](bug-replaced-machine-signs.md).
 - The only member with all links did not become leader at a round trip of 700 ms, so its peer with one link stayed `member_omitted`. A follower with 35% packet loss caused 1 to 3 elections in 100 s.
 - One member at a round trip of 3 s coincided with continual changes of the leader.
-- A creation between groups of different releases fails with `invalid_argument`, which blames the client.
 - A later load had 45 refusals beside 4 intact members, and 2 answers after 2.0 to 2.1 s, among 156,000 requests. They came at restarts on busy cores.
-- One of 40 creations got `no_capacity` beside a healthy group, while two full groups had partial links.
-- One of 20 reads got `overloaded` at a round trip of 200 ms, with 3 members paused.
 - After a reversal across an upgrade, the returned machine was still `catching_up` after 8 s beside one peer, once.
 
 ## From the serialized orders, the imports and the backlog rule
@@ -38,14 +34,13 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - [Garbage collection](packed-tables.md#the-tail) doubles the p99.9 at 2.5 million wallets. One such run beside other writers on its disk had a step above 100 ms, so a slow device still stalls the control plane.
 - A start maps a whole log file, so a retained log above about 1.1 GiB takes the resident size beyond 1.5 GiB, by calculation.
 - Bulk creation collapsed with 63 nodes on 4 cores, and with 280 on 18, once the spare keys had run out. Batches passed from group to group, their calls and handshakes took the CPU time, and key generation timed out. [It did on the whole fleet too](where-the-time-goes.md#concurrent-bulk-creations).
-- 128 concurrent `RefreshKey` calls can time out.
+- 128 concurrent `RefreshKey` calls can time out. [Small shards did not show it](bug-outage-refuses-unrelated-requests.md#the-leads).
 - A profile of BIP-340 without AVX-512, beside 9fe3d9d at the same time, had 5% more samples and no single cause: the audit log, `authorizeKey` and the control plane each took under 1% more.
 - A signer could send `StatusAccepted` only for a session that lasts 2 ms. Omitting it [saved CPU time](ecdsa-cost.md#not-adopted) at 500/s, in noisy runs. The policy's hedges and cancellations depend on it.
 
 A model's review found these by reading:
 
 - An aborted response that is still being encoded after 2 s closes a shared connection.
-- A call with a timeout below 450 ms can report a silent group as `overloaded`, because its probes start after 300 ms.
 
 ## Traced
 
