@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 )
 
 // A file in place of the data part ends the copy at its first shard file, as a kill does.
@@ -20,4 +22,20 @@ func TestLostKeystoreIsRescuedBeforeTheIntactShardFiles(t *testing.T) {
 	require.NoError(t, os.Remove(dataPart))
 	n.restartProcess()
 	n.requireEpoch(1)
+}
+
+type chunkCopyFunc func(*chunkstore.Store) error
+
+func (f chunkCopyFunc) RestoreFiles(chunks *chunkstore.Store) error { return f(chunks) }
+
+func TestSharesAreRescuedBeforeTheChunks(t *testing.T) {
+	n := newTestNode(t)
+	n.removePaths(".")
+	var earlierFiles []string
+	n.SetChunkCopy(chunkCopyFunc(func(*chunkstore.Store) error {
+		earlierFiles = listFiles(n.copyDirectory)
+		return nil
+	}))
+	n.rescueFiles()
+	require.Subset(t, earlierFiles, []string{filepath.Join(n.copyDirectory, keystorePath), filepath.Join(n.copyDirectory, shardPath)})
 }

@@ -64,6 +64,10 @@ func (f *Files) WriteRescueCopy(loss Loss) error {
 		}
 	}
 	var errs []error
+	// The shares are safe from here on. The peers have the chunks and the log too.
+	if loss.Keystore != nil {
+		errs = append(errs, f.writeKeystore(keystorePartName))
+	}
 	if f.chunkCopy != nil {
 		errs = append(errs, f.writePart(chunkDirectoryName, func() error {
 			if err := (vfs.OS{}).MakeDirectory(shardDirectory); err != nil {
@@ -71,9 +75,6 @@ func (f *Files) WriteRescueCopy(loss Loss) error {
 			}
 			return f.chunkCopy.RestoreFiles(OpenChunks(filepath.Join(f.copyDirectory, dataPartName)))
 		}))
-	}
-	if loss.Keystore != nil {
-		errs = append(errs, f.writeKeystore(keystorePartName))
 	}
 	for i, file := range f.logs {
 		if file != nil {

@@ -159,12 +159,7 @@ func (s *Store) WriteFiles(directory string) error {
 	if err := s.fileSystem.MakeDirectory(directory); err != nil {
 		return err
 	}
-	for name, file := range files {
-		if err := vfs.ReplaceFile(s.fileSystem, filepath.Join(directory, name), file); err != nil {
-			return err
-		}
-	}
-	return nil
+	return vfs.ReplaceFiles(s.fileSystem, directory, files)
 }
 
 // ImportFile stores the file of shard at sourcePath, which WriteFiles wrote, if a stored key opens it and none opens the present one.

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // BlockSize is the unit in bytes that an interrupted write can destroy.
@@ -153,10 +155,7 @@ func DropFileCache(fileSystem FS, path string) error {
 // After an error, path has its previous content or data, and
 // path+TemporarySuffix may exist with any part of data.
 func ReplaceFile(fileSystem FS, path string, data []byte) error {
-	return replaceFile(fileSystem, path, func(file File) error {
-		_, err := file.WriteAt(data, 0)
-		return err
-	})
+	return replaceFile(fileSystem, path, writeBytes(data))
 }
 
 // CopyOpenFile durably copies source to path, and creates its directory. It returns fs.ErrExist if path exists.
@@ -184,7 +183,34 @@ func CopyOpenFile(fileSystem FS, path string, source File) error {
 	return errors.Join(err, fileSystem.Remove(path+TemporarySuffix))
 }
 
+// maxConcurrentSyncCount files are synced at once, so that they share the commits of the file system's journal.
+const maxConcurrentSyncCount = 64
+
+// ReplaceFiles is ReplaceFile for files of one directory, by name. None is durable before it returns.
+func ReplaceFiles(fileSystem FS, directory string, files map[string][]byte) error {
+	var writes errgroup.Group
+	writes.SetLimit(maxConcurrentSyncCount)
+	for name, data := range files {
+		writes.Go(func() error { return writeAndRename(fileSystem, filepath.Join(directory, name), writeBytes(data)) })
+	}
+	return errors.Join(writes.Wait(), fileSystem.SyncDirectory(directory))
+}
+
+func writeBytes(data []byte) func(File) error {
+	return func(file File) error {
+		_, err := file.WriteAt(data, 0)
+		return err
+	}
+}
+
 func replaceFile(fileSystem FS, path string, writeContent func(File) error) error {
+	if err := writeAndRename(fileSystem, path, writeContent); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+func writeAndRename(fileSystem FS, path string, writeContent func(File) error) error {
 	file, err := fileSystem.CreateFile(path + TemporarySuffix)
 	if err != nil {
 		return err
@@ -195,8 +221,5 @@ func replaceFile(fileSystem FS, path string, writeContent func(File) error) erro
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	if err := fileSystem.Rename(path+TemporarySuffix, path); err != nil {
-		return err
-	}
-	return fileSystem.SyncDirectory(filepath.Dir(path))
+	return fileSystem.Rename(path+TemporarySuffix, path)
 }

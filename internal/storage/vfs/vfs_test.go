@@ -4,6 +4,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,4 +60,24 @@ func TestImplementationsAgree(t *testing.T) {
 			require.NoError(t, lock.Close())
 		})
 	}
+}
+
+func BenchmarkReplaceShardFiles(b *testing.B) {
+	files := map[string][]byte{}
+	for shard := range 4096 {
+		files[strconv.Itoa(shard)] = make([]byte, 33<<10)
+	}
+	b.Run("in sequence", func(b *testing.B) {
+		for b.Loop() {
+			directory := b.TempDir()
+			for name, data := range files {
+				require.NoError(b, vfs.ReplaceFile(vfs.OS{}, filepath.Join(directory, name), data))
+			}
+		}
+	})
+	b.Run("together", func(b *testing.B) {
+		for b.Loop() {
+			require.NoError(b, vfs.ReplaceFiles(vfs.OS{}, b.TempDir(), files))
+		}
+	})
 }
