@@ -3,14 +3,17 @@ package agent
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/base/atomicfile"
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
@@ -25,7 +28,9 @@ func OpenClient(ctx context.Context, profile client.Profile, options client.Opti
 	clusterHash := sha256.Sum256(append(certificate, profile.OperatorPublicKey...))
 	path := filepath.Join(stateDirectory, fmt.Sprintf("topology-%x.json", clusterHash[:8]))
 	var err error
-	if profile.LastTopology, err = inputfile.ReadBytes(path, topology.MaxDocumentSize); err != nil && !os.IsNotExist(err) {
+	if profile.LastTopology, err = inputfile.ReadBytes(path, topology.MaxDocumentSize); os.IsNotExist(err) {
+		profile.LastTopology = findTopologyOfAuthority(stateDirectory, certificate, profile.OperatorPublicKey)
+	} else if err != nil {
 		logger.Warn("cannot read the last topology, so the profile's is used", "error", err)
 	}
 	options.OnTopology = func(document []byte) {
@@ -34,4 +39,27 @@ func OpenClient(ctx context.Context, profile client.Profile, options client.Opti
 		}
 	}
 	return client.New(ctx, &profile, options)
+}
+
+// findTopologyOfAuthority returns the newest stored topology that trusts the first CA of certificatesPEM, or nil.
+// The profile had another CA when that was stored. No other cluster's operators have signed a topology with this one.
+func findTopologyOfAuthority(stateDirectory string, certificatesPEM []byte, operatorPublicKey string) (document []byte) {
+	var operatorKey roster.Key
+	block, _ := pem.Decode(certificatesPEM)
+	entries, err := os.ReadDir(stateDirectory)
+	if err != nil || block == nil || operatorKey.UnmarshalText([]byte(operatorPublicKey)) != nil {
+		return nil
+	}
+	var version uint64
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), "topology-") {
+			continue
+		}
+		data, _ := inputfile.ReadBytes(filepath.Join(stateDirectory, entry.Name()), topology.MaxDocumentSize) // After an error it does not parse.
+		signed, err := topology.ParseReceived(data, operatorKey)
+		if err == nil && signed.Version > version && strings.Contains(signed.CACertificates, string(pem.EncodeToMemory(block))) {
+			document, version = data, signed.Version
+		}
+	}
+	return document
 }
