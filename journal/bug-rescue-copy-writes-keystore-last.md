@@ -8,6 +8,9 @@ A model tester found this on real processes, with about 4,000 shards.
 
 **Fix.** Beside an intact data directory, the keystore is written first. The tester's case was not run again.
 
-**What remains.** The node still reads its logs, shard files and chunks before the copy. If the data is lost too, the copy takes as long as before, which is a [known issue](../docs/known-issues.md). One sync for all files would shorten it, and was not tried.
+If the data is lost too, the keystore follows the shard files, and precedes the chunks. Those files are now synced 64 at once, and their directory once.
+For 4,096 files of 33 KiB on a busy virtual disk, `BenchmarkReplaceShardFiles` took 2.0, 2.1 and 2.8 s, against 7.6, 9.2 and 9.4 s in sequence.
 
-**Test.** `TestLostKeystoreIsRescuedBeforeTheIntactShardFiles` failed before.
+**What remains.** The node still reads its logs, shard files and chunks before the copy, and the time grows with the shards, which is a [known issue](../docs/known-issues.md). One archive for all shard files was not tried.
+
+**Tests.** `TestLostKeystoreIsRescuedBeforeTheIntactShardFiles` and `TestSharesAreRescuedBeforeTheChunks` failed before.
