@@ -26,7 +26,7 @@ The order now disputes each shard with a reservation that has not been erased. A
 
 A label's record does not distinguish an import from a creation, so the ordinary sign-up of an imported user returns the imported key.
 
-A corrupt member can spoil each reservation. A client therefore makes one per minute in a group once it has wasted 32 more there than it has used.
+A corrupt member can spoil each reservation. A client therefore makes one per minute in a group once it has wasted 32 more there than it has used. Reservations are now [shared and repeated](bug-concurrent-imports-collapse.md), and that count covers only stale shards.
 
 ## Input
 
