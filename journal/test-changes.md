@@ -984,6 +984,6 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change tests: remove three that require a busy listener to drop connections" | They required the drop after 300 ms, which the expected failure `TestBusyListenerReadsTheRequestOfANewClient` forbade. That test is now plain and unchanged. | `connlimit/handshake_linux_test.go` tests the alert, the order, the eviction and the budget of the handshakes that wait instead. A second model checked it. |
 | "Change two tests that asserted the early end" | `TestSessionSignsUntilItsExpiryAndNoLongerThan30Days` and `TestCertificateMayNameTheSuccessorOfItsSignedGeneration` require a signature until the expiry, and none beyond the generation's last expiry. | They asserted [the early end](bug-session-lifetime.md#the-fix-ended-honest-certificates-early). The certificate that must never sign is postdated by 50 minutes instead of 1 s; an expected failure has the smaller case. |
 | "Change a test: hold the lookups of a rate-limited import" | `TestImportRunsNoMoreLookupsThanItsRateLimit` holds the lookups for 2 s from the first, instead of a minute. | A client that keeps its limit waited for the whole minute. The assertion is the same, and fails on 3b50f466 within 0.2 s. A second model checked it. |
-| "Change a test: follow an import's referral" | The expected failure `TestImportCallPassesToAnotherGroupAsOneBatch` has 64 keys instead of 16, follows the home's referral, and counts the calls of both groups: fewer than keys, instead of at most 7 in one group. | The slot's group now asks the home, so the former assertion held for a referral alone, which still made 257 calls. A slow host can split a batch; 9 calls are usual. |
+| "Change a test: follow an import's referral" | The expected failure `TestImportCallPassesToAnotherGroupAsOneBatch` has 64 keys instead of 16, follows the home's referral, and counts the calls of both groups: fewer than keys, instead of at most 7 in one group. | The slot's group now asks the home, so the former assertion held for a referral alone, which still made 257 calls. A slow host can split a batch; 9 calls are usual. A second model read the change. |
 | "Replace two expected failures whose setups no longer occur" | `TestLookupsInAStoppedGroupRefuseNoOtherLookup` is replaced by `TestLookupInAnotherGroupDoesNotWaitInTheHome`. `TestSignedCreationSucceedsBesideAStoppedGroup` lets the agent generate the request ID, and repeats each creation. | The first modelled a wait in the home, which the new one forbids. The second follows the TypeScript SDK. A second model checked both, and found that the commit had also overwritten `TestCreationKeepsItsHomeAfterAnUnknownOutcome` by mistake. A later commit restores it unchanged. |
 | "Bound a client's sign-ups, changes and lists" | `TestClientsOfAnOverloadedGroupGetTimelyAnswers` calls the generalized queue. | Only names and the signature changed. Nobody else checked it. |
