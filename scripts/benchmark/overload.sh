@@ -9,7 +9,7 @@
 #   load [FLAGS]                       any other load
 # FLAGS go to `dilmun bench`, such as --scheme, --interface, --clients and --naive-attempts. --agent $socket selects an agent on the clients' CPUs.
 # After the scenario `generator typescript` they go to sdk/typescript/benchmark/load.ts, which `npm run build` compiles.
-# SERVER_CPUS and CLIENT_CPUS are lists for taskset. overload-cells.sh prints the scenarios of docs/performance.md.
+# CONNECT_S (8) is the time that the clients get to connect. SERVER_CPUS and CLIENT_CPUS are lists for taskset. overload-cells.sh prints the scenarios of docs/performance.md.
 # The script enters its own network namespace, because a partition adds firewall rules.
 [[ -n ${IS_ISOLATED:-} ]] || IS_ISOLATED=1 exec unshare --map-root-user --net "$0" "$@"
 ip link set lo up
@@ -57,12 +57,10 @@ measure_surge() {
   for phase in 13:4 "20:$surge_s" 13:4 "100:$surge_s" 13:4 5:3; do
     schedule+="${time_s}s:$(($1 * ${phase%:*} / 10)),$((time_s += ${phase#*:}))s:$(($1 * ${phase%:*} / 10)),"
   done
-  # The generator creates its history when all clients are connected.
-  rm -f "$work_directory/history"
   "$DILMUN" credential add "revoked-$((++surge_count))" --role read --out "$work_directory/revoked-$surge_count" >/dev/null
-  run_bench main --history "$work_directory/history" --schedule "${schedule%,}" "${@:2}" &
-  while [[ ! -e $work_directory/history ]] && kill -0 $!; do sleep 0.1; done
-  sleep $((9 + surge_s))
+  local start_at=$((EPOCHSECONDS + ${CONNECT_S:-8}))
+  run_bench main --start-at $start_at --schedule "${schedule%,}" "${@:2}" &
+  sleep $((start_at - EPOCHSECONDS + 9 + surge_s))
   time_command key disable "$spare_key" --profile "$work_directory/other-credential/profile.json"
   time_command credential revoke "revoked-$surge_count"
   wait $!
@@ -96,11 +94,9 @@ measure_fault() {
 }
 
 measure_refresh() {
-  # The generator creates its history when all clients are connected.
-  rm -f "$work_directory/history"
-  run_bench main --history "$work_directory/history" --warmup 3s --duration 18s --rate "$1" "${@:2}" &
-  while [[ ! -e $work_directory/history ]] && kill -0 $!; do sleep 0.1; done
-  sleep 2
+  local start_at=$((EPOCHSECONDS + 3 + ${CONNECT_S:-8}))
+  run_bench main --start-at $start_at --warmup 3s --duration 18s --rate "$1" "${@:2}" &
+  sleep $((start_at - EPOCHSECONDS + 2))
   time_command key refresh "$(head -1 "$keys" | jq -r .key_id)"
   wait $!
   print_seconds
