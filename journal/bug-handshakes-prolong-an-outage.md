@@ -30,3 +30,20 @@ A client with 3 connections needs one handshake, not four. In c205f835 it makes 
 
 No variant of about 15 passed with 600. Real nodes gain little, probably because their listeners already pace handshakes, which the simulator omits. And for up to 11 s a client has so few connections that
 a second fault finds it without a quorum. So it was reverted. Resumption cannot help: a restarted member has no ticket key, and a resumed handshake still exchanges keys.
+
+## Handshakes that yield to requests
+
+A real listener now runs [4 handshakes per poll, newest first](bug-late-handshakes-give-no-quorum.md#the-fix). An experimental simulator with that order ran the 600 clients on 5 seeds. The limits are no refusal and a p99 of 100 ms.
+
+| variant | refusals after 2 s | p99, ms |
+| --- | --- | --- |
+| the committed simulator, one seed | 74 | 258 |
+| 4 per poll | 0 to 2 | 91 to 119 |
+| 8 per poll | 0 to 2 | 107 to 143 |
+| 4 per poll, and a client dials only up to 4 links at once, and the others within 2 s | 0 to 4 | 68 to 143 |
+| the same with 5 links, and the others after 3 to 6 s | 0 to 3 | 116 to 145 |
+| the same with 4 links | 55 to 98 | 816 to 907 |
+| 4 per poll, and the policy learns of the busy alerts | 0 to 8 | 96 to 159 |
+
+No variant passed on all seeds, so the issue stays open, and the simulator keeps its stricter order. The guess that the handshakes still limit the recovery was wrong: deferring half of them gains nothing.
+The 3 members that never stopped are saturated for over 2 s by the backlog, since each early signature needs all of them. A fix must shed that backlog sooner.
