@@ -1,4 +1,4 @@
-# New clients of a saturated group get `no_quorum`
+# New clients of a saturated group get `no_quorum` (narrowed)
 
 A model found it on real processes. With a healthy group on one core, 132 to 235 of 300 new clients got `no_quorum` for `GetKey`, and 175 to 294 for `EnableKey`. With 50 clients none did.
 
@@ -35,7 +35,11 @@ One whose client has left takes no turn. After every 4, the process serves its o
 | failed: a handshake starts at once while the budget lasts | 22; 106 | 119; 181 | | 352; 17 | 490; 2 |
 | only if its hello is younger than 20 ms | 0; 170 | 0; 300 in 6.6 s | 0; 264 | 0; 34 | 489; 15 |
 | and a poll of the network before each turn | 0; 22 | 0; 300 in 4.7 s | 0; 400 | 0; 41 | 112; 61 |
+| **kept: a poll per 4 turns**, `no_quorum` in 2 or 3 runs | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | **28**, 0, **5** | 0, 0 |
 
 The wrong guess was that the budget shows a busy process. Seven on one core never exhaust it, so their handshakes waited in the scheduler, without an alert.
 
 `TestWaitingClientHearsOfTheNodeAndKeepsItsConnection` and `TestNewestHandshakeWhoseClientWaitsGetsTheTurn` fail with the drop and the old order, and `TestMembersWhoseHandshakesWaitAreNoOutage` without the dialer's report.
+
+**Still open:** with 600 at once a few clients hear from no member, probably because their connections are still in the kernel's backlog. The runs before the change had no `no_quorum` up to 400 either,
+so on real processes only the gain in successes is established. `TestNewClientHearsOfTheNodeBehindAFloodOfDials` is expected to fail.

@@ -89,6 +89,23 @@ Afterwards request headers are encoded anew without a table, and the client's wi
 
 `TestFloodIsRefusedUnreadInEveryProtocol` fails without the budget.
 
+### Results
+
+`overload.sh` with the group on one core and the generator on 4. Other tests took up to 20% of that core, and its speed varied twofold. Several references refused nothing, so the surge was often 8 times the capacity. The Go generator found no invalid signature.
+
+| client, 3 runs | goodput at 10 times, % | `key disable`, s | revocation, s |
+| --- | --- | --- | --- |
+| Go SDK, Ed25519 | 78, 82, **69** | 0.6, 0.7, 0.8 | 1.1, 1.4, **2.0** |
+| the agent, ECDSA | 87, **69**, 81 | 0.6, 0.9, 0.7 | 1.1, 1.2, 1.3 |
+| TypeScript, ECDSA | **73, 63**, 102 | 0.8, 0.6, 0.5 | 1.4, 1.1, 0.7 |
+| gRPC, Ed25519 | **39**, 61, **36** | 1.7, 1.1, 1.5 | **2.7, 2.1, 3.0** |
+| JSON, 120 clients | **31, 46, 35** | **2.4, 2.1**, 1.3 | **3.7, 2.7, 3.1** |
+| HTTP/1.1, ECDSA, at only 5 times | no loss | 1.5, 1.3, 1.4 | **2.0, 2.0, 2.2** |
+| HTTP/1.1, Ed25519, one run | **3** | **9.5** | 0.6 |
+
+A `key refresh` took 5.7 s under the gRPC flood and 4.2 s under the agent's, once each. **The targets are missed.** An earlier series is omitted from the table: its generator wrote a history, and was up to 3 s behind.
+It had 62, 45 and 25% for gRPC, and 16, 47 and 45% for JSON, where one `key disable` got `no_quorum`. Not tried: one decoded refusal per answer, which by the profiles gains about 10 points and ignores keys from twice the capacity on.
+
 ## What stays open
 
 Until a member has [found the overload](backlog-rule.md), it verifies and queues up to 2,048 requests, most of which expire. With 7 members on one core that takes 2 to 3 s, in which little is signed and some calls time out.

@@ -25,5 +25,5 @@ func TestNewClientHearsOfTheNodeBehindAFloodOfDials(t *testing.T) {
 	reads := make(chan string, 64)
 	require.Error(t, tls.Client(recordingConn{conn, reads}, &tls.Config{ServerName: "node", NextProtos: []string{"h2"}}).Handshake())
 	firstRead := <-reads
-	testenv.ExpectFailure(t, "A flood of HTTP/1.1 dials delays new connections", func(t require.TestingT) { require.Equal(t, BusyAlert, firstRead) })
+	testenv.ExpectFailure(t, "A flood of dials delays new connections", func(t require.TestingT) { require.Equal(t, BusyAlert, firstRead) })
 }
