@@ -29,6 +29,7 @@ taskset -c "$client_cpus" "$surge" "${surge_flags[@]}" "$1" 2>&1 >"$work_directo
   measure_command credential revoke revoked >"$work_directory/revoke_ms"
   get_metric 0 dilmun_oldest_share_age_seconds >"$work_directory/share_age_s"
 done
+sleep 2 # Node 0 may lag, and its metrics are a periodic snapshot.
 jq -c --slurpfile disable_ms "$work_directory/disable_ms" --slurpfile revoke_ms "$work_directory/revoke_ms" --slurpfile share_age_s "$work_directory/share_age_s" \
   --argjson key_count "$(get_metric 0 dilmun_keys)" \
   '. + {$disable_ms, revoke_ms: $revoke_ms[0], share_age_s: $share_age_s[0], unclaimed_count: ($key_count - 1 - .created_count)} | del(.created_count)' "$work_directory/result.json"
