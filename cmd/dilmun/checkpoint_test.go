@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,4 +59,18 @@ func TestFourSignedSnapshotsPermitACheckpoint(t *testing.T) {
 	require.Equal(t, []int{4}, lagging)
 	_, err = findLagging(5)
 	require.ErrorContains(t, err, "check nodes [3 4]")
+}
+
+// One member alone may have the roster. If it then lost its disk, the checkpoint would halt the log of the others.
+func TestSilentMembersPermitNoCheckpoint(t *testing.T) {
+	receipts := make([]client.TopologyReceipt, seat.Count)
+	for node := 1; node < seat.Count; node++ {
+		receipts[node].Err = io.EOF
+	}
+	receipts[0].SignedRosterVersion = new(uint64(5))
+	oneGroup := &topology.Topology{Groups: make([]topology.Group, 1)}
+	_, err := findLaggingSnapshots(oneGroup, []roster.Roster{{Version: 5}}, receipts)
+	require.ErrorContains(t, err, "check nodes [1 2 3 4 5 6]")
+	_, err = findLaggingSnapshots(oneGroup, []roster.Roster{{}}, receipts)
+	require.NoError(t, err, "the group keeps its checkpoint")
 }
