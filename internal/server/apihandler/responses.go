@@ -19,7 +19,8 @@ const abortTimeout = 2 * time.Second
 // AcquireResponseMemory counts a response that exceeds its request's slot until the client has read it. Such responses
 // get half of MaxSize, so that a client that reads none excludes no signature. A credential gets two thirds of what
 // the others leave of that half. For its first response, and up to an equal share, the oldest responses of credentials
-// with more than that share are aborted. It must run on the handler's goroutine, at most once.
+// with more than that share are aborted. A first response also aborts old ones within their share, because enough
+// credentials would otherwise fill the half for good. It must run on the handler's goroutine, at most once.
 func AcquireResponseMemory(ctx context.Context, credentialID string, size int) error {
 	t, hasTicket := ctx.Value(ticketKey{}).(*ticket)
 	if !hasTicket || size <= SlotSize {
@@ -46,8 +47,9 @@ func (t *ticket) addResponseSize(credentialID string, size int) error {
 		for _, other := range slices.Clone(l.unread) {
 			// Aborted responses take memory until their handlers return, so they have a limit too.
 			otherSize := l.responseSizes[other.credentialID]
-			mayAbort := time.Since(other.responseTime) >= minUnreadTime || ownSize == 0 && otherSize > other.responseSize
-			if ownSize+size > getLimit() && otherSize >= equalShare && mayAbort && l.abortedSize+other.responseSize <= l.MaxSize/4 {
+			isOld, isAboveShare := time.Since(other.responseTime) >= minUnreadTime, otherSize >= equalShare
+			mayAbort := isOld && (isAboveShare || ownSize == 0) || isAboveShare && ownSize == 0 && otherSize > other.responseSize
+			if ownSize+size > getLimit() && mayAbort && l.abortedSize+other.responseSize <= l.MaxSize/4 {
 				other.abortResponse()
 			}
 		}
