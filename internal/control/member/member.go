@@ -86,6 +86,8 @@ type Member struct {
 	pointerFault recovery.SnapshotFault
 	// pointerRoster names the roster of that snapshot, if it lacks this member's key.
 	pointerRoster *recovery.RosterID
+	// unlinkedRoster is that roster, if the chunks lack links that lead to it.
+	unlinkedRoster *roster.Roster
 	// pointerTopology is the topology that is logged in that snapshot.
 	pointerTopology string
 	// lastSnapshotCopy is that of the last replica while there is none.

@@ -141,6 +141,7 @@ func (m *Member) buildRecoveryStatus() recovery.Status {
 	if m.replica == nil {
 		status.HasShares, status.WithoutLog = m.hasShardFiles(), status.WithoutLog.With(m.config.Seat)
 		status.Snapshot, status.SnapshotFault, status.SnapshotRosterWithoutKey = m.getStoredSnapshot(), m.pointerFault, m.pointerRoster
+		status.UnlinkedRoster = m.unlinkedRoster
 		if m.pointer != nil && m.pointer.Summary.RosterVersion < m.topology.Groups[m.config.Group].Checkpoint.Version {
 			status.SnapshotTopology = m.pointerTopology
 		}

@@ -19,7 +19,7 @@ import (
 // because the one of its installation may have revoked credentials, and lack the operators who can give the order.
 func (m *Member) loadPointer() {
 	var err error
-	m.pointerRoster, m.pointerFault, m.pointerTopology = nil, 0, ""
+	m.pointerRoster, m.unlinkedRoster, m.pointerFault, m.pointerTopology = nil, nil, 0, ""
 	m.pointer, err = snapshot.ReadPointer(m.config.Chunks, snapshot.PointerName)
 	if m.isPointerUnreadable = errors.Is(err, vfs.ErrUnreadable); !m.isPointerUnreadable {
 		m.store.RecordError(err)
@@ -36,6 +36,9 @@ func (m *Member) loadPointer() {
 		return // A damaged snapshot is repaired once an order names it.
 	}
 	m.pointerTopology = string(core.GetLoggedTopology().Document)
+	if m.pointerFault == recovery.SnapshotLacksLinks {
+		m.unlinkedRoster = new(core.Roster)
+	}
 	if !m.keys.HasKey(core.Roster.Keys[m.config.Seat]) {
 		m.pointerRoster = new(getRosterID(core))
 	}

@@ -3,6 +3,7 @@
 package recovery
 
 import (
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -80,6 +81,8 @@ type Status struct {
 	SnapshotFault SnapshotFault `cbor:"700,keyasint,omitempty"`
 	// SnapshotRosterWithoutKey is the roster of that snapshot, if it lacks this member's key.
 	SnapshotRosterWithoutKey *RosterID `cbor:"221,keyasint,omitempty"`
+	// UnlinkedRoster is the roster of that snapshot, if SnapshotFault is SnapshotLacksLinks.
+	UnlinkedRoster *roster.Roster `cbor:"701,keyasint,omitempty" json:"-"`
 	// SnapshotTopology is the document whose checkpoint verifies the log of a member without a quorum, or its Snapshot, if the present one does not.
 	SnapshotTopology string `cbor:"110,keyasint,omitempty" json:"-"`
 

@@ -172,7 +172,7 @@ func describeRecovery(group int, order *Recovery) string {
 	addSentence(order.State != StateID{}, "Nodes without a log take the state %s.", order.State)
 	addSentence(order.UsesSnapshot, "Only a stored SNAPSHOT has that state, so the changes of the last seconds are undone. The group STOPS all signing until another order.")
 	addSentence(order.AllowsUnsigned, "That state may be UNSIGNED, so its holder may have forged the keys' owners.")
-	addSentence(order.EarlierCheckpoint != roster.Roster{}, "That state PRECEDES THE CHECKPOINT, and is verified by roster version %d with the member keys %v.",
+	addSentence(order.EarlierCheckpoint != roster.Roster{}, "The CHECKPOINT DOES NOT VERIFY that state. It is verified by roster version %d with the member keys %v.",
 		order.EarlierCheckpoint.Version, order.EarlierCheckpoint.Keys)
 	addSentence(order.AllowsNoShares, "Nodes WITHOUT SHARES take it too, so keys with fewer than 4 shares are lost.")
 	addSentence(order.SkipsShareCheck, "The nodes SKIP THE SHARE CHECK, so some keys may need an abandoned node's shares.")

@@ -36,6 +36,18 @@ func (g *GroupStatus) checkOnlyCopy(holders seat.Set, options RecoveryOptions) e
 	return nil
 }
 
+// findUnlinkedRoster returns the roster of the snapshot of holders, or nil unless each of them lacks its links and names that roster.
+func (g *GroupStatus) findUnlinkedRoster(holders seat.Set) (members *roster.Roster) {
+	for i := range holders.All() {
+		claimed := g.Members[i].UnlinkedRoster
+		if claimed == nil || members != nil && *claimed != *members {
+			return nil
+		}
+		members = claimed
+	}
+	return members
+}
+
 // planSnapshotRecovery plans as if every member had lost its log, and a survivor had state. That state decides whose member keys are known.
 func (g *GroupStatus) planSnapshotRecovery(state topology.StateID, holders seat.Set, options RecoveryOptions) (*RecoveryPlan, error) {
 	nodes := topology.ListNodes(g.Group, holders)
@@ -68,6 +80,10 @@ func (g *GroupStatus) planSnapshotRecovery(state topology.StateID, holders seat.
 		}
 	}
 	plan.Order.UsesSnapshot = true
+	// Without the links, only the snapshot's own roster verifies it. That trusts the holder, as AllowsUnsigned does.
+	if members := g.findUnlinkedRoster(holders); members != nil && options.AllowsUnsigned {
+		plan.Order.EarlierCheckpoint, plan.Order.AllowsUnsigned = *members, true
+	}
 	// A new machine that has a copy of the snapshot would otherwise count as the one that it replaces.
 	for i := range holders.All() {
 		if id := g.Members[i].SnapshotRosterWithoutKey; id != nil && options.MemberKeys != [seat.Count]roster.Key{} {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestLostGroupFollowsAnAcceptedCopyWithoutRosterLinks(t *testing.T) {
@@ -22,10 +22,15 @@ func TestLostGroupFollowsAnAcceptedCopyWithoutRosterLinks(t *testing.T) {
 	startNodes(c.Nodes[:]...)
 	c.AdvanceTime(3 * time.Second)
 	options.AllowsUnsigned = true
-	c.signLostGroupRecovery(options)
+	c.recoverLostGroup(options)
+	require.True(t, c.Topology.Groups[0].Recovery.AllowsUnsigned, "the approvers must see that the order trusts the holder")
+
+	c.AdvanceTime(snapshotDelay)
+	// A member that loses its log afterwards rejoins once the checkpoint has moved to the recovered roster.
+	c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].Checkpoint = holder.GetStatus().Roster })
 	c.PushTopology(seat.Full)
-	c.AdvanceTime(30 * time.Second)
-	testenv.ExpectFailure(t, "A lost group halts on a sole copy without roster links", func(t require.TestingT) {
-		require.NotEqual(t, member.StateRejoining, c.Nodes[0].GetState())
-	})
+	wiped := c.Nodes[0]
+	wiped.WipeDataDirectory()
+	wiped.Start()
+	c.waitForState(wiped, member.StateRepairing)
 }
