@@ -24,11 +24,12 @@ func TestRequestedRefreshHealsMembersThatNoLeaderReachesTogether(t *testing.T) {
 func TestLogRebuiltWithoutRosterLinksServesACatchUp(t *testing.T) {
 	isServed := func(omitsCertificates bool) bool {
 		c := startUncheckedCluster(t)
-		followers := c.listFollowers()
-		absent, wiped, source := followers[0], followers[1], followers[2]
+		absent, wiped, source := c.Nodes[1], c.Nodes[2], c.Nodes[3]
 		absent.Kill()
-		c.moveCheckpoint()
-		c.moveCheckpoint()
+		for range 2 {
+			c.moveCheckpoint()
+			c.AdvanceTime(2 * c.Topology.Settings.GetTickPeriod())
+		}
 		c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
 			response := message.TransferResponse
 			if response != nil && response.Request.Kind == rejoin.TransferRosterLinks && response.Request.Position < c.Topology.Groups[0].Checkpoint.Version {
