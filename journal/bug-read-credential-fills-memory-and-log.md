@@ -25,4 +25,7 @@ Each unread request still holds a slot of the common 128 MiB. `TestUnreadRespons
 The first version aborted at any age, and closed the connection after 100 ms. A reviewing model rejected it: busy honest clients would abort each other's responses, and a proxy's connection carries the signatures of all credentials.
 
 Now only a credential's first response aborts young ones, and only those of a credential that has several and more than its share. A connection is closed 2 s later, if it still has not taken the frame in progress.
-`TestUnreadResponsesOfSeveralCredentialsLeaveMemoryForOthers` failed before. With finite memory, 14 credentials that each hold a full page still fill the half. A second model reviewed this.
+`TestUnreadResponsesOfSeveralCredentialsLeaveMemoryForOthers` failed before. A second model reviewed this.
+
+**Responses within their share** were never aborted, so 14 credentials with one unread page of 4,300 KiB each refused every page of another. A credential's first response now aborts any that has been unread for 1 s.
+The cost is that a slow reader within its share can get `unavailable` while that memory is full. `TestUnreadResponsesWithinTheirSharesExcludeNoCredential` failed before.

@@ -21,6 +21,6 @@ A guard on the holder alone, against a roster without its key, was considered. F
 **Cost.** A member that has lost its log reads its snapshot once more, and an incomplete one again every 5 s. A holder decodes it twice. A lost group's order can no longer omit the key of a machine, unless that is declared lost.
 
 **What remains.** A group that the earlier release has left in this state needs its holders' `log.db` and `shards/log-copy.db` removed.
-A sole copy that lacks only roster links is accepted with `--allow-unsigned`; no test covers that path.
+A sole copy that lacks only roster links has [its own fix](bug-sole-copy-without-roster-links.md).
 
 **Tests.** `TestOrderAfterAnUnloadableSnapshotTakesTheEarlierOne`, `TestWrongCopyOfALostGroupIsRefusedAndCanBeCorrected` and `TestRecoveryOfALostGroupNeedsTheKeyOfEachRequest` failed before.

@@ -35,7 +35,7 @@ One model proposed the tweak, and another tried to break it with a thief who mov
 | Add a label later | The label points to the existing record. |
 | Lie about the tweak as a signer | Its partial is invalid, like any other wrong one. |
 
-What remains is in the [known limits](../docs/security.md#known-limits): a branch can omit a later change, older keys have no tweak, and a key ID has 128 bits.
+What remains is in the [security model](../docs/security.md): a branch can omit a later change, older keys have no tweak, and a key ID has 128 bits.
 A longer ID, or the public key in an attestation, would stop released SDKs.
 
 Checksums, repair, erasure and the group key use the generated key. All else reads keys through `ShardKeys.GetKey`, which returns the tweaked one.

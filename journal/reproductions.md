@@ -19,7 +19,7 @@ Their runner printed, summed over its batches: **93 pass, 10 show their bug, 18 
 
 ## Known limits
 
-Each is a row of [security.md](../docs/security.md#known-limits).
+Each is in [security.md](../docs/security.md) or the [known issues](../docs/known-issues.md).
 
 | script | limit |
 | --- | --- |

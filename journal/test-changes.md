@@ -987,3 +987,6 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change a test: follow an import's referral" | The expected failure `TestImportCallPassesToAnotherGroupAsOneBatch` has 64 keys instead of 16, follows the home's referral, and counts the calls of both groups: fewer than keys, instead of at most 7 in one group. | The slot's group now asks the home, so the former assertion held for a referral alone, which still made 257 calls. A slow host can split a batch; 9 calls are usual. A second model read the change. |
 | "Replace two expected failures whose setups no longer occur" | `TestLookupsInAStoppedGroupRefuseNoOtherLookup` is replaced by `TestLookupInAnotherGroupDoesNotWaitInTheHome`. `TestSignedCreationSucceedsBesideAStoppedGroup` lets the agent generate the request ID, and repeats each creation. | The first modelled a wait in the home, which the new one forbids. The second follows the TypeScript SDK. A second model checked both, and found that the commit had also overwritten `TestCreationKeepsItsHomeAfterAnUnknownOutcome` by mistake. A later commit restores it unchanged. |
 | "Bound a client's sign-ups, changes and lists" | `TestClientsOfAnOverloadedGroupGetTimelyAnswers` calls the generalized queue. | Only names and the signature changed. Nobody else checked it. |
+| "List as limits only what has no fix" | `TestIdleGroupSignsALargeBurstAtTheStartOfAPartition`, `TestLabelOfAKeyInAnotherGroupIsFoundWithoutItsHomeGroup` and `TestSlowFifthMemberKeepsAShortRefreshInterval` use `ExpectFailure` instead of `ExpectLimit`. `TestImportGivesNoKeyASecondLabel` names its row's present title. | Each has a fix to try. No assertion changed. |
+| "Abort old unread responses within their share for another credential's first" | The body of `TestOldUnreadResponsesAreAbortedForAnotherCredential` is a helper, which a new test shares. | Its cases and assertions are the same. |
+| "Let the peers verify an accepted sole copy by its own roster" | The expected failure `TestLostGroupFollowsAnAcceptedCopyWithoutRosterLinks` is a plain test, and requires 7 voting members and a later rejoin. | Fixed, and stricter. |

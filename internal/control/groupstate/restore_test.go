@@ -284,7 +284,7 @@ func TestImportGivesNoKeyASecondLabel(t *testing.T) {
 	applyCommands(t, lost, groupstate.FormatVersion, f.buildNamedStep("signup", "alice", 0))
 	f.requireCommands(f.buildNamedStep("signup", "bob", 0))
 	require.Equal(t, differences{f.findKeyID(f.State, "", "bob"): recovery.GainsName, {}: recovery.HasOtherRoute}, f.restoreBranch(lost))
-	testenv.ExpectLimit(t, "An import gives a key a second label", func(t require.TestingT) {
+	testenv.ExpectLimit(t, "A restored key can have two labels", func(t require.TestingT) {
 		require.Nil(t, f.State.FindOutcome(f.buildNamedStep("", "alice", 0).Request))
 	})
 }

@@ -18,5 +18,5 @@ func TestLabelOfAKeyInAnotherGroupIsFoundWithoutItsHomeGroup(t *testing.T) {
 	require.NoError(t, err)
 	c.setGroupNetwork(0, apitest.Refusing)
 	_, err = c.NewClient(client.Options{}).FindKey(t.Context(), client.Ed25519, label)
-	testenv.ExpectLimit(t, "A name needs its home group", func(t require.TestingT) { require.NoError(t, err) })
+	testenv.ExpectFailure(t, "A name needs its home group", func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -47,7 +47,7 @@ func TestIdleGroupSignsALargeBurstAtTheStartOfAPartition(t *testing.T) {
 	for _, outcome := range outcomes {
 		g.AwaitOutcome(outcome)
 	}
-	testenv.ExpectLimit(t, "ECDSA must find the only working set of a partition", func(t require.TestingT) {
+	testenv.ExpectFailure(t, "ECDSA must find the only working set of a partition", func(t require.TestingT) {
 		for _, outcome := range outcomes {
 			require.NoError(t, outcome.Err)
 		}

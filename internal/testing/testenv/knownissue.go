@@ -25,7 +25,7 @@ func ExpectFailure(t Reporter, issue string, runAssertions func(t require.Testin
 }
 
 // ExpectLimit is ExpectFailure for a behaviour that no design with the same quorums can provide.
-// limit is the title under "Known limits" in docs/security.md, which has the argument.
+// limit is the title under "Limits without a fix" in docs/security.md, which links the argument.
 func ExpectLimit(t Reporter, limit string, runAssertions func(t require.TestingT)) {
 	t.Helper()
 	expectFailedAssertion(t, fmt.Sprintf("known limit %q", limit), "ExpectLimit and the entry in docs/security.md", runAssertions)

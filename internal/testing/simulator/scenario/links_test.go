@@ -135,7 +135,7 @@ func TestSlowFifthMemberKeepsAShortRefreshInterval(t *testing.T) {
 		return true
 	}
 	isOverdue := c.RunUntil(6*interval, func() bool { return followers[3].GetStatus().OldestShareAge > interval })
-	testenv.ExpectLimit(t, "A refresh takes 3 round trips of the fifth-nearest live member", func(t require.TestingT) { require.False(t, isOverdue) })
+	testenv.ExpectFailure(t, "A refresh takes 3 round trips of the fifth-nearest live member", func(t require.TestingT) { require.False(t, isOverdue) })
 }
 
 // A corrupt leader can feign any failure of its own links, so they must not make a plan of 4 acceptable.
