@@ -42,7 +42,8 @@ A model tester showed this on real processes, in 2 of 2 runs. With several opera
 
 **Fix.** The client refuses such a profile if that release has added the credential two or more versions after the profile's own order, which leaves room for an authorization and its revocation.
 
-**Cost.** It also refuses a profile of 82e9f125 whose credential that release has authorized again with the same default, or only after two other orders. Nothing tells those apart, and the error names the field to add.
+**Cost.** It also refuses a profile of 82e9f125 whose credential that release has authorized again with the same default, or only after another order: with several operators, one order skips a version per credential.
+That includes a credential for all keys whose profile has an older topology, as a later model tester showed on real processes. Nothing tells those apart, and the error names the field to add.
 A profile whose `topology_file` has been replaced since shows as little as one with only seeds.
 
 **Test.** The case "widened by release 82e9f125" of `TestDefaultNamespaceDependsOnlyOnTheProfile` failed before.
