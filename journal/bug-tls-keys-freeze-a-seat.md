@@ -11,4 +11,4 @@ It did so after partitions of 2, 10 and 40 s. `TestTLSKeysCannotFenceAnIntactMem
 | --- | --- |
 | Believe only authorized heartbeats | A restored disk would need an operator. |
 | Derive the nonce from a stored secret, and recognize it | A thief with a copy of the disk has that secret, and would no longer be frozen. |
-| Store each signed nonce before sending it, and rejoin again instead of freezing | It looks sound: each stored rejoin applies at most once. It needs a sync per attempt, a bound, and a review against restored disks. |
+| Store each signed nonce before sending it, and rejoin again instead of freezing | A rejoin discards the log. The leader could collect 4 members' rejoins and log them together, and no quorum would remain, whereas freezing leaves 4 seats. It needs a limit like that. |

@@ -21,11 +21,13 @@ A model went through the faults that had no row in the [known issues](../docs/kn
 | With 4 members, a stall of 1.3 s refuses ECDSA requests. | Not reproduced. One simulated client had no refusal among 400 requests at 100/s, nor among 1,500 at 500/s with CPU costs. The first runs had 40 clients. |
 | ECDSA is refused while member keys are replaced, at 3 times the peak. | Not run again, because it needs a fleet. It is a known issue without a test. |
 
-## Fixes that were considered on paper
+## Fixes that were considered
+
+Only the first was built. The others were examined against the code.
 
 | open bug | option | what it lacks |
 | --- | --- | --- |
-| Simultaneous orders declare 4 members lost | Apply only the first 3 declarations. | A later order for a lower seat would silently readmit a machine whose declaration had succeeded, and which may be stolen. It also changes how stored documents parse. |
+| Simultaneous orders declare 4 members lost | Apply only the first 3 declarations. | The test's assertion held. But the merge silently readmitted node 3, whose declaration had succeeded, and which may be stolen. It also changes how stored documents parse. |
 | | The command reads back, and undoes its own declaration. | A readmission needs new approvals, and also ends an expiry. |
 | | Reserve each declaration at 4 members first. | It works with a quorum, and is a new protocol. Without one, the order must still succeed. |
 | A false barrier strands an absent member | Take the upgrade's index from the peer that serves the log. | One corrupt peer could then hide the true barrier. |
@@ -36,3 +38,4 @@ A model went through the faults that had no row in the [known issues](../docs/kn
 | A withdrawn `--lost-group` | Refuse unless 4 former machines answer. | They run only with their former addresses, and a withdrawal is also for a group that is still cut off. |
 | The query mixes branches | Write each entry's hash in its lines. | It needs a new field, and covers no existing file. |
 | A restart repeats lines | Continue after the last sequence number in each file. | After a lost log store, new lines reuse those numbers, and would be dropped. |
+| | Skip the stored lines that the file has, byte for byte. | After a failed sync and a kill, the page cache shows lines that the disk lacks. A repetition would become a loss. |

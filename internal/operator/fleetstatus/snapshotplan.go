@@ -37,7 +37,11 @@ func (g *GroupStatus) checkOnlyCopy(holders seat.Set, options RecoveryOptions) e
 }
 
 // findUnlinkedRoster returns the roster of the snapshot of holders, or nil unless each of them lacks its links and names that roster.
+// It is also nil beside a log or an intact snapshot, which one holder's claim of a later index must not override.
 func (g *GroupStatus) findUnlinkedRoster(holders seat.Set) (members *roster.Roster) {
+	if g.filterMembers(func(s *recovery.Status) bool { return s.HasLog || s.Snapshot.Index > 0 && s.SnapshotFault == 0 }) != 0 {
+		return nil
+	}
 	for i := range holders.All() {
 		claimed := g.Members[i].UnlinkedRoster
 		if claimed == nil || members != nil && *claimed != *members {

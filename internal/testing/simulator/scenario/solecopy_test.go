@@ -34,3 +34,24 @@ func TestLostGroupFollowsAnAcceptedCopyWithoutRosterLinks(t *testing.T) {
 	wiped.Start()
 	c.waitForState(wiped, member.StateRepairing)
 }
+
+// A corrupt holder can claim a later index and missing links.
+func TestCopyWithoutRosterLinksOverridesNoVerifiableCopy(t *testing.T) {
+	c := startUncheckedCluster(t)
+	c.AdvanceTime(snapshotDelay)
+	earlier := c.Nodes[0].Disk.Clone()
+	c.Nodes[0].RefreshKey(c.keyID)
+	c.AdvanceTime(snapshotDelay)
+	former, options := c.replaceAllMachines()
+	c.Nodes[0].RestoreFiles(earlier, simulator.ChunkDirectory)
+	holder := c.Nodes[2]
+	holder.RestoreFiles(former.Disk.Clone(), simulator.ChunkDirectory)
+	removeChunk(t, holder, readSnapshotPointer(t, holder).Links[0])
+	startNodes(c.Nodes[:]...)
+	c.AdvanceTime(3 * time.Second)
+	options.AllowsUnsigned = true
+	plan, err := c.PlanRecovery(options)
+	require.NoError(t, err)
+	require.Equal(t, holder.GetStatus().Recovery.Snapshot, plan.Order.State)
+	require.Zero(t, plan.Order.EarlierCheckpoint)
+}
