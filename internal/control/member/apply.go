@@ -1,6 +1,8 @@
 package member
 
 import (
+	"time"
+
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 )
 
@@ -18,11 +20,12 @@ func (m *Member) applyToState(isReplay bool) groupstate.Effects {
 // applyEntries applies the certified entries, whose certificates are durable.
 func (m *Member) applyEntries() {
 	for m.state.Index < m.store.GetCertifiedIndex() {
+		startedAt := m.getUptime()
 		effects := m.applyToState(false)
 		if m.store.HasFailed() {
 			return
 		}
-		if m.handleEffects(effects); m.replica == nil {
+		if m.handleEffects(effects, startedAt); m.replica == nil {
 			return
 		}
 	}
@@ -32,7 +35,8 @@ func (m *Member) applyEntries() {
 	m.followLoggedTopology()
 }
 
-func (m *Member) handleEffects(effects groupstate.Effects) {
+// handleEffects follows an entry whose application began at startedAt.
+func (m *Member) handleEffects(effects groupstate.Effects, startedAt time.Duration) {
 	for _, err := range effects.Errors {
 		m.config.Logger.Debug("a part of a log entry had no effect", "index", m.state.Index, "error", err)
 	}
@@ -58,7 +62,8 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 	}
 	if effects.HasTick {
 		m.config.Ring.SetSessionBeacons(m.state.SessionBeacons)
-		m.groupClock.ObserveTick(m.getUptime())
+		// Otherwise a slow tick would make the next one count as an outage, which is slow too.
+		m.groupClock.ObserveTick(startedAt)
 		m.hasAppliedTick = true
 		m.addTick(m.authority.absences)
 		// A member whose clock is ahead skips the early ticks, which is no fault of the leader.

@@ -16,6 +16,9 @@ const maxStallTime = 10 * time.Second
 // maxReconnectTime covers the replacement of a connection that only one side can dial, with one repeated dial.
 const maxReconnectTime = 4 * time.Second
 
+// maxCreationWait covers one dial. A member that is down thus delays `no_capacity` by at most 1 s after it has become unreachable.
+const maxCreationWait = 2 * reachableTimeout
+
 // recentStallTime covers the delay from a stall to the repetition of the refresh that it has missed.
 const recentStallTime = time.Minute
 
@@ -45,7 +48,7 @@ func (m *Member) getRunningSeats() seat.Set {
 func (m *Member) getExpectedSeats() seat.Set {
 	return m.getRunningSeats() | m.peers.seats.Filter(func(i seat.Index) bool {
 		p := &m.peers.rows[i]
-		return p.IsVoting && m.getUptime()-min(p.acknowledgedAt, p.intactAt) < maxReconnectTime
+		return p.IsVoting && m.getUptime()-min(p.acknowledgedAt, p.intactAt) < maxCreationWait
 	})
 }
 

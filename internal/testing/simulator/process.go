@@ -78,3 +78,8 @@ func (p *process) Send(to seat.Index, payload []byte) {
 func (p *process) sendSigning(to seat.Index, payload []byte) bool {
 	return p.isAlive() && p.node.group.sendPayload(p.node, to, true, slices.Clone(payload))
 }
+
+// ConsumeTime advances the node's clocks by duration, as a computation of that length does. The other nodes do not run meanwhile.
+func (n *Node) ConsumeTime(duration time.Duration) {
+	n.process.startedAt, n.ClockOffset = n.process.startedAt-duration, n.ClockOffset+duration
+}
