@@ -17,7 +17,7 @@ A run of the [whole fleet](where-the-time-goes.md#concurrent-bulk-creations) sho
    Its remaining nested calls read decided steps or collect signatures, so none waits for key generation. The home's attestations serve its endorsers as the proof, so they ask nobody.
    A call that does nest, for a client without the header, asks one more member per doubling of its age.
 2. The delay after `overloaded` doubles up to 4 s, with jitter, and ends when the log has decided. A member that has answered `overloaded` counts as alive.
-3. Creations wait for a member that is connected and was live within 10 s, or was live within 4 s.
+3. Creations wait for a member that is connected and was live within 10 s, or was live within 2 s. With 4 s, `TestCreationAvoidsGroupsWithoutSpareKeysOrQuorum` got its refusal after 2.4 s; `TestCreationGetsNoCapacitySoonAfterAMemberIsKilled` shows that on virtual time.
 4. A batch of a bulk creation is repeated for up to 5 minutes while its group answers `overloaded`.
 
 | 40 clients | failed | seconds | calls per shard |

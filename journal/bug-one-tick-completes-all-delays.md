@@ -31,6 +31,11 @@ A shard counts as 32 keys more, so keys that are spread over all shards take lon
 **Tests.** `groupstate/tickwork_test.go`, and `TestEarlyTicksCompleteTheDeferredDeletions` in the simulator. Three of the first failed without the bound, and the last without the early tick.
 A wrong guess in that test: erasure still waits for the tick after the last deletion, which is no early one.
 
+## A slow tick made the next one late
+
+The same tester paused a group with 1.2 million pending deletions for 45 s. The next tick took over 3 s on all members. In one of two runs every later tick did too, until the leader was killed.
+The period began after a tick was applied, so a slow one made the next count as an outage. It now begins before (`TestSlowTickDoesNotMakeTheNextOneLate`, which failed without that). The tester's case was not repeated.
+
 ## What stays open
 
 An outage and a lost log still visit every pending delay in one entry, and the core of a snapshot has the suspended keys.
