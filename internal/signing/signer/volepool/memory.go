@@ -24,12 +24,14 @@ func (b *batch) moveHalves(parts ...*batch) {
 
 // allocateHalves maps memory for a large batch, until b is unreachable. On the heap, the garbage
 // collector would allow as much garbage again, and the reserve would take twice its size.
-// No slice of the result may outlive b, and vole.Half must have no pointers.
+// It runs at most once for each b. No slice of the result may outlive b, and vole.Half must have no pointers.
 func (b *batch) allocateHalves() []vole.Half {
 	if b.size >= minOffHeapSize {
 		// After an error, the heap serves as well.
 		if memory, err := unix.Mmap(-1, 0, b.size*int(unsafe.Sizeof(vole.Half{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err == nil {
-			runtime.AddCleanup(b, func(memory []byte) { _ = unix.Munmap(memory) }, memory) // Only an unknown mapping fails.
+			// A lower GOMAXPROCS can delay a cleanup without bound (journal/bug-member-key-in-memory.md).
+			b.mapping = &memory
+			runtime.SetFinalizer(b.mapping, func(memory *[]byte) { _ = unix.Munmap(*memory) }) // Only an unknown mapping fails.
 			return unsafe.Slice((*vole.Half)(unsafe.Pointer(&memory[0])), b.size)
 		}
 	}

@@ -3,8 +3,10 @@ package volepool
 import (
 	"runtime"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
@@ -24,4 +26,30 @@ func TestFullBatchLeavesNoCopyOnTheHeap(t *testing.T) {
 	runtime.GC()
 	require.EqualValues(t, 255, last.halves[0].Key[0])
 	require.EqualValues(t, 7, s.listBatches()[7].halves[0].Key[0])
+}
+
+func TestBatchesAreUnmappedWhenGOMAXPROCSDecreasesDuringACollection(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for range 20 {
+		runtime.GOMAXPROCS(4)
+		var mappings [][]byte
+		for range 2000 {
+			b := &batch{size: minOffHeapSize}
+			mappings = append(mappings, unsafe.Slice((*byte)(unsafe.Pointer(&b.allocateHalves()[0])), minOffHeapSize*unsafe.Sizeof(vole.Half{})))
+		}
+		go runtime.GC()
+		runtime.Gosched()
+		runtime.GOMAXPROCS(1)
+		// The finalizers that precede one marker have ended when the next has run.
+		for range 3 {
+			hasRun := make(chan struct{})
+			runtime.SetFinalizer(new(*byte), func(**byte) { close(hasRun) })
+			runtime.GC()
+			runtime.GC()
+			<-hasRun
+		}
+		for _, memory := range mappings {
+			require.ErrorIs(t, unix.Munmap(memory), unix.EINVAL, "the memory was still mapped")
+		}
+	}
 }

@@ -18,6 +18,8 @@ type batch struct {
 	storeTime  time.Time
 	// sequence is stock.sequence before the first VOLE of the batch was stored.
 	sequence uint64
+	// mapping is nil for halves on the heap. It is unmapped once it is unreachable.
+	mapping *[]byte
 }
 
 func (b *batch) getFirstID() wire.VOLEID {
