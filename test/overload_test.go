@@ -11,24 +11,18 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 )
 
-// signBatch repeats a batch that a busy machine has made late.
 func (c *cluster) signBatch(sdk *client.Client, key client.Key) {
 	inputs := make([]client.SignInput, client.MaxBatchSize)
 	for i := range inputs {
 		digest := sha256.Sum256([]byte{byte(i)})
 		inputs[i] = client.SignInput{KeyID: key.ID, Message: digest[:]}
 	}
-	c.waitUntil(func() error {
-		results, err := sdk.SignBatch(c.ctx, inputs)
-		require.NoError(c.t, err)
-		for i, result := range results {
-			if result.Err != nil {
-				return result.Err
-			}
-			require.NoError(c.t, history.VerifySignature(key.Scheme, key.PublicKey, inputs[i].Message, result.Signature.Bytes, result.Signature.RecoveryID))
-		}
-		return nil
-	})
+	results, err := sdk.SignBatch(c.ctx, inputs)
+	require.NoError(c.t, err)
+	for i, result := range results {
+		require.NoError(c.t, result.Err, "%s input %d", key.Scheme, i)
+		require.NoError(c.t, history.VerifySignature(key.Scheme, key.PublicKey, inputs[i].Message, result.Signature.Bytes, result.Signature.RecoveryID))
+	}
 }
 
 func TestLargestBatchSucceedsWhole(t *testing.T) {
