@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -103,6 +104,23 @@ type load struct {
 
 // RunLoadScenario requires normal service within recoveryTime of the fault's end, in a simulation that charges CPU time.
 func RunLoadScenario(t *testing.T, seed uint64, scenario LoadScenario) *Group {
+	l, checkAt := runLoad(t, seed, scenario)
+	l.requireNormalService(checkAt)
+	l.CountMark("recovery under load: " + string(scenario.Fault))
+	return l.Group
+}
+
+// CheckRecoveryLatency runs scenario, and returns an error if the p99 latency from recoveryTime after the fault exceeds normalLatency.
+func CheckRecoveryLatency(t *testing.T, seed uint64, scenario LoadScenario) error {
+	l, checkAt := runLoad(t, seed, scenario)
+	if _, _, p99 := l.summarizeResults(checkAt, l.now); p99 > normalLatency {
+		return fmt.Errorf("the p99 latency of seed %d is %s, expected at most %s", seed, p99, normalLatency)
+	}
+	return nil
+}
+
+// runLoad returns the time from which service must be normal.
+func runLoad(t *testing.T, seed uint64, scenario LoadScenario) (*load, time.Duration) {
 	g := StartGroup(t, Options{Seed: seed, Settings: topology.Settings{ShardSize: 16}})
 	g.Logf("scenario %+v", scenario)
 	scenario.Scheme, scenario.Load = cmp.Or(scenario.Scheme, keyid.Ed25519), cmp.Or(scenario.Load, usualLoad)
@@ -132,9 +150,7 @@ func RunLoadScenario(t *testing.T, seed uint64, scenario LoadScenario) *Group {
 	g.AdvanceTime(checkAt - g.now + recoveryCheckTime)
 	l.offeredLoad = 0
 	g.WaitUntil(callTimeout, "answers to all requests", func() bool { return l.openCallCount == 0 })
-	l.requireNormalService(checkAt)
-	g.CountMark("recovery under load: " + string(scenario.Fault))
-	return g
+	return l, checkAt
 }
 
 // connectClients creates the clients, and applies the scenario's regions and corruption to all messages.

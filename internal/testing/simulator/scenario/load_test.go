@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
@@ -106,6 +108,18 @@ func TestSlowGroupRecoversUnderLoad(t *testing.T) {
 		}
 	}
 	runLoadScenarios(t, scenarios)
+}
+
+// About 1 seed in 6 fails, and each change of the group's messages selects other ones. So the test stops at the first.
+func TestSlowGroupRecoversFromAPartitionWithEverySeed(t *testing.T) {
+	skipLoadTestIfSlow(t)
+	var err error
+	for seed := uint64(2); seed <= 60 && err == nil; seed++ {
+		err = simulator.CheckRecoveryLatency(t, seed, simulator.LoadScenario{
+			CoordinatorCount: 20, Capacity: 1000, Fault: simulator.LoadPartition, Seats: seat.NewSet(0, 1, 2, 3), Duration: 1500 * time.Millisecond,
+		})
+	}
+	testenv.ExpectFailure(t, "A slow group recovers late from a partition", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 // The 3 attempts of the 2,700 requests of the pause cost 0.8 s of both CPUs even if all are refused.
