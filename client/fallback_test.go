@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +15,6 @@ import (
 	directserver "github.com/dilmun-keyvault/dilmun/internal/signing/direct/server"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/schnorr"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // Every signer accepts the direct connection and declines each attempt, because its ring does not serve.
@@ -30,10 +28,6 @@ func TestOnlyASignatureOrADenialOfAMemberOverridesNoQuorum(t *testing.T) {
 		config.Direct = directserver.New(directserver.Config{Node: config.Node, GetTopology: config.Backend.GetTopology, Signer: service.Signer})
 	})
 	key := createKey(t, cluster.NewClient(longTimeout), client.Ed25519)
-	var options client.Options
-	if testenv.HasRaceDetector() {
-		options.Timeout = 8 * time.Second
-	}
 	for memberCode, expected := range map[client.Code]client.Code{
 		"": "", client.CodeKeyDisabled: client.CodeKeyDisabled, client.CodeOverloaded: client.CodeNoQuorum,
 	} {
@@ -44,7 +38,7 @@ func TestOnlyASignatureOrADenialOfAMemberOverridesNoQuorum(t *testing.T) {
 		for _, node := range cluster.Nodes {
 			node.SetFaults(faults)
 		}
-		sdk := cluster.NewClient(options)
+		sdk := cluster.NewClient(client.Options{})
 		sdk.Connect(t.Context())
 		require.Equal(t, expected, client.GetErrorCode(signDigest(t, sdk, key)), memberCode)
 	}
