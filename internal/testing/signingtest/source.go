@@ -33,8 +33,13 @@ func RunWithSource(t *testing.T, source string, tests ...func(*testing.T)) {
 	}
 }
 
-// UseDefaultSource overrides the environment, for a test whose subject is one source, or whose members and faults select it.
-func UseDefaultSource(t *testing.T) { t.Setenv(sourceVariable, "") }
+// UseDefaultSource is for a test whose subject is one source, or whose members and faults select it.
+// It skips the test if the environment selects another, because a pass would say nothing about that one.
+func UseDefaultSource(t *testing.T) {
+	if source := os.Getenv(sourceVariable); source != "" {
+		t.Skipf("the test selects its own source of VOLEs, and %s is %q", sourceVariable, source)
+	}
+}
 
 // IsBatchLost reports whether the network must lose an encoded message to select the source.
 func IsBatchLost(payload []byte) bool {
