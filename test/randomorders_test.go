@@ -45,6 +45,8 @@ var remedyPattern = regexp.MustCompile("`dilmun (node (?:readmit|replace)[ 0-9]+
 type orderTest struct {
 	*cluster
 	random *rand.Rand
+	// fault is how setStoppedNodes stops a node.
+	fault history.Action
 	// workingDirectory holds the operator directories, the operators' keys and the credentials.
 	workingDirectory string
 	// operatorFlags holds the --operator flag of each name.
@@ -101,6 +103,27 @@ func TestRandomOrdersUndoNothing(t *testing.T) {
 	o.checkNames(*orderCount)
 }
 
+// A paused or isolated node refuses no connection, and may receive an order late. Each command waits for such nodes, so there are few orders.
+func TestRandomOrdersBesideSilentNodesUndoNothing(t *testing.T) {
+	skipWithoutIsolation(t)
+	o := startOrderTest(t, *orderSeed)
+	for step, fault := range []history.Action{history.ActionPause, history.ActionIsolate} {
+		o.fault = fault
+		// The first order misses a majority of one group, and the later ones a minority of each.
+		stoppedNodes := o.random.Perm(seat.Count)[:seat.Threshold-step]
+		for _, index := range o.random.Perm(seat.Count)[:seat.Threshold-1] {
+			stoppedNodes = append(stoppedNodes, seat.Count+index)
+		}
+		o.giveRandomOrder("cluster", func() { o.setStoppedNodes(stoppedNodes) })
+		if fault == history.ActionIsolate {
+			o.confirmCredentialOrder("initial-0", false, func() {})
+		}
+		o.followRemedies()
+		o.checkCredentials()
+		o.checkNames(step)
+	}
+}
+
 func startOrderTest(t *testing.T, seed uint64) *orderTest {
 	options := localcluster.Options{Directory: filepath.Join(t.TempDir(), "cluster"), Executable: executable}
 	options.Settings.ShardSize, options.Settings.SpareShards = testShardSize, testSpareShards
@@ -111,7 +134,7 @@ func startOrderTest(t *testing.T, seed uint64) *orderTest {
 	options.NodeCount = 2 * seat.Count
 	o := &orderTest{
 		cluster: startCluster(t, options), random: rand.New(rand.NewPCG(seed, 0)), workingDirectory: filepath.Dir(options.Directory),
-		operatorFlags: map[string]string{}, isAuthorized: map[string]bool{}, keysByName: map[string]string{},
+		fault: history.Action(*orderFault), operatorFlags: map[string]string{}, isAuthorized: map[string]bool{}, keysByName: map[string]string{},
 	}
 	for group := range 2 {
 		keys, err := o.sdk.CreateKeys(o.ctx, client.Ed25519, 1, client.CreateOptions{Group: &group})
@@ -261,12 +284,11 @@ func (o *orderTest) selectStoppedNodes() (nodes []int) {
 	return nodes
 }
 
-// setStoppedNodes applies orderFault to the given nodes, and then restores all others.
+// setStoppedNodes applies o.fault to the given nodes, and then restores all others.
 func (o *orderTest) setStoppedNodes(nodes []int) {
 	o.t.Logf("stopped nodes: %v", slices.Sorted(slices.Values(nodes)))
-	fault := history.Action(*orderFault)
-	o.applyFault(fault, nodes...)
-	o.applyFault(faultRemedies[fault], o.listNodesExcept(nodes)...)
+	o.applyFault(o.fault, nodes...)
+	o.applyFault(faultRemedies[o.fault], o.listNodesExcept(nodes)...)
 	o.applyFault(history.ActionStart, o.listNodesExcept(nodes)...)
 }
 
