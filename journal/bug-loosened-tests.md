@@ -20,4 +20,4 @@ Another model later ran each pinned test in both modes without its pin, and read
 | `TestHealthyGroupMakesNoSetup`, `TestOneSignatureMixesBothSources`, `TestRequestThatNeedsOTMakesNoLaterRequestUseIt`, `TestReserveBridgesAnAbsenceAndEndsWithoutAWait`, `TestRestartedMemberRebuildsItsReserve`, `TestMembersThatDoNotSignKeepAReserve`, `TestRule9OffersAreLimitedInSizeRateAndMemory` | They require a full reserve or no OT, which lost batches exclude. | The tests |
 | `TestRule8CorruptHelperFramesNobody`, `TestSenderWithAWrongInputIsNamedAfterTheChangeToOT`, `TestRule2BatchThatSpansARefreshDoesNotServeItsEpoch`, `TestSilentHelperIsProbedRarelyAndWithSmallBatches` | They alter or inspect a batch from helpers that the mode has lost. | The tests |
 
-All but the first two call `UseDefaultSource`. With the variable set they run the default source, which is no pass in that mode.
+All but the first two call `UseDefaultSource`. With the variable set they ran the default source, which is no pass in that mode, so they are now skipped.

@@ -96,3 +96,23 @@ while its control plane does not is awaited for up to 10 s. A second model revie
 
 The SDK still gave up after 2 s: a member's answer to its probe counted the stalled peer as lost, and so said that it did not serve. Whether that preceded the end of the stall depended on the phase of the probes.
 `TestChangeWaitsForAFrozenDiskOfTheFourthMember` failed 8 of 30 runs. The answer now counts stalled peers, as the request does, and 30 of 30 passed.
+
+## The pause under HTTP/1.1 load
+
+`TestNodeSignsAgainAfterAPauseUnderHTTP1Load` passed 5 of 5 runs on 3 cores, and failed 3 of 5 beside one busy loop. With one CPU for the node and half the load, it passed 4 of 4 beside one loop, and 2 of 4 beside three.
+Other tests used those cores too. The requests that it misses wait for a handshake until their timeout, as in [any flood of dials](bug-http1-flood.md).
+
+**It no longer caught its bug.** A node that served handshakes oldest first passed in both forms, 3 of 3 runs each, and so did one that also served clients that had left. The budget now allows 667 handshakes per CPU and second, and the load is 600.
+More load would need more cores. `TestEveryRequestSucceedsAgainAfterAPauseUnderHTTP1Load` lowers the budget of a listener to 25 instead, and requires every request. Those two faults fail 46 and 47 of its 50 requests,
+and it passed 16 of 16 runs, 8 at once with the race detector beside 3 busy loops on 3 cores. Its first form passed with both faults: with instant responses, one connection served the whole load.
+
+## Further provoked runs
+
+All were on 3 cores.
+
+| test | runs | result |
+| --- | --- | --- |
+| `TestLargestBatchSucceedsWhole`, without its repetition and with ECDSA | 8 with 2 clusters at once; 8 with 4 clusters and 3 busy loops | All passed; 2 got `overloaded` for the first batch at its deadline. CI gives a cluster about 10 times the CPU time of the second case. |
+| `TestNodeReopensNoLogWhileACopyOverwritesTheOther` | 94 with 4 or 5 clusters at once, 40 of them with creations during the copy | All passed. Its earlier failure was **not reproduced**. |
+| `TestRefreshWaitsForASlowFifthMember` | 60 seeds | All passed. |
+| `TestSlowGroupRecoversUnderLoad/20-partition` | 18 seeds | 3 failed, by [a bug](bug-slow-group-recovers-late.md). The simulator is deterministic, so only a new commit can change the result of seed 1. |

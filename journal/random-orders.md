@@ -11,7 +11,9 @@ It then follows the printed remedies until all nodes are `current`, and checks e
 
 Seeds 14 and 16 to 29 passed with 20 orders each, and found no bug in the product. The first two had failed because the test did not yet follow the remedy `fleet replace-ca`.
 
-**Limits.** Its only fault is a killed process, and every node returns before a check. So it missed the [even split](bug-even-split-blocks-orders.md) and the [dropped CA](bug-resolution-drops-ca.md).
+With `-order-fault pause` and `isolate`, seed 13 passed once each, in 4 minutes, because each command waits for the silent nodes. So CI has `TestRandomOrdersBesideSilentNodesUndoNothing` instead, with 3 orders in 40 s.
+
+**Limits.** Its default fault is a killed process, and every node returns before a check. So it missed the [even split](bug-even-split-blocks-orders.md) and the [dropped CA](bug-resolution-drops-ca.md).
 
 ## Steps for every seed
 

@@ -676,20 +676,20 @@ A model listed them. Where a row has figures, the original form was run again on
 | test | verdict |
 | --- | --- |
 | The tests of `client` run alone under the race detector. | **Weaker, open.** With 32 threads, the original forms of the next two failed, and no other test. |
-| `TestOnlyASignatureOrADenialOfAMemberOverridesNoQuorum` | **Restored** without the race detector. With it, the default timeout passed 5 of 5 alone, but gave `no_quorum` on starved CPUs. |
+| `TestOnlyASignatureOrADenialOfAMemberOverridesNoQuorum` | **Restored,** now with the race detector too. |
 | `TestClientThatSignsOnceDoesNotDialEverySigner` | **Restored** as exactly 1 dial for a signature within 300 ms. After that the client probes all 7 members, so the limit of 7 was wrong. |
 | The planted bug `fall-back-when-slow`; the TypeScript tests with `SIGSTOP`; the moved TypeScript test | As strict. |
-| `TestStaleMemberReturnsIntoSigningSet` | Strict without the race detector. With it, 18 and 42 epochs failed 4 of 4 for lack of CPU time. **Still weaker** there. `TestStaleMemberSignsTheFirstRequestAfterItsStart` allows no refusal, but a second model judged it less strict, because it charges no CPU time. |
+| `TestStaleMemberReturnsIntoSigningSet` | Strict without the race detector. With it, 18 and 42 epochs failed 4 of 4 for lack of CPU time. **Weaker, open** there. `TestStaleMemberSignsTheFirstRequestAfterItsStart` allows no refusal, but a second model judged it less strict, because it charges no CPU time. |
 | `TestSlowGroupRecoversUnderLoad`, `TestNaiveClientsWithoutADeadlineRecoverFromALongPause`, `TestHundredsOfClientsRecoverUnderLoad` | They have their first limits. With seeds 2 to 5, the naive clients pass. So do 15 of 16 cases with 20 clients; the kill of seed 5 has a p99 of 105 ms against 100, without a refusal. |
-| `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` | **Weak, open,** like [the product](bug-overload-outlasts-cause.md). |
-| `TestLargestBatchSucceedsWhole` | It keeps its retries, because saturated CPUs refuse a part of a batch, which is a known issue. **Still weak,** as a second model judged; supplemented by `TestLargestBatchSucceedsWholeAtTheFirstAttempt`, on a simulated clock, for each scheme and both coordinators. That fails without the batch's window. |
-| ECDSA in `test` needs 16 cores or `-ecdsa`. | **Weaker, open.** |
-| The tests that fail with `DILMUN_TEST_VOLES` | [Each has a verdict](bug-loosened-tests.md). 27 are pinned to the default source. One showed a fault of the product, which is fixed, and its pin is removed. |
+| `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` | It requires answers for only half of the requests, and [missed its bug](ci-on-slow-hosts.md#the-pause-under-http11-load). **Strict** as `TestEveryRequestSucceedsAgainAfterAPauseUnderHTTP1Load`, which has a listener and no node. |
+| `TestLargestBatchSucceedsWhole` | **Restored:** it repeats no batch. `TestLargestBatchSucceedsWholeAtTheFirstAttempt` has a simulated clock, and fails without the batch's window. |
+| ECDSA in `test` needed 16 cores or `-ecdsa`. | **Restored** from 4 cores on. **Weaker, open** under the race detector. |
+| The tests that fail with `DILMUN_TEST_VOLES` | [Each has a verdict](bug-loosened-tests.md). Those that select their own source are skipped with it. One showed a fault of the product, which is fixed, and its pin is removed. |
 | `TestConcurrentBulkCreationsWaitForEachOther` | **Weaker, open** under the race detector, where one of 60 creations got `overloaded` after the SDK's 20 s. |
 | 4 cores per cluster under the race detector | **Weaker, open.** |
 | `TestRefreshDelaysOnlyItsShardAndByOneExchange` | It follows the design. |
 | The deleted test of the throttle | **Restored** as `TestClientRefusesItsSurplusWithoutAskingAMember`. |
-| The deleted tests of TypeScript's transport | **Weaker, open.** Nobody has matched them with the agent's tests. |
+| The deleted tests of TypeScript's transport | **Restored** for Go's transport in `routing/node_internal_test.go`, except those of interceptors and of a ping as a response, which no longer exist. |
 | `TestFalseClaimsOfOnePeerSilenceNobody` | **Restored,** and it passes, also with the seeds 3, 7, 10 and 12 that had failed. |
 | The simulator's P4 check; the independent check's setup; the skipped tests; the rules without a failing case | **Weaker, open.** Only the deadline margin has got a test that fails without it. |
 
@@ -990,3 +990,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "List as limits only what has no fix" | `TestIdleGroupSignsALargeBurstAtTheStartOfAPartition`, `TestLabelOfAKeyInAnotherGroupIsFoundWithoutItsHomeGroup` and `TestSlowFifthMemberKeepsAShortRefreshInterval` use `ExpectFailure` instead of `ExpectLimit`. `TestImportGivesNoKeyASecondLabel` names its row's present title. | Each has a fix to try. No assertion changed. |
 | "Abort old unread responses within their share for another credential's first" | The body of `TestOldUnreadResponsesAreAbortedForAnotherCredential` is a helper, which a new test shares. | Its cases and assertions are the same. |
 | "Let the peers verify an accepted sole copy by its own roster" | The expected failure `TestLostGroupFollowsAnAcceptedCopyWithoutRosterLinks` is a plain test, and requires 7 voting members and a later rejoin. | Fixed, and stricter. |
+| "Change a test: the largest batch must succeed without a repetition", "Change a test: use the default timeout with the race detector too" | The repetition of a refused batch, and a timeout of 8 s, are gone. | Stricter. |
+| "Change a test: halve the paused node's CPUs and its HTTP/1.1 load" | One CPU and 600 requests/s instead of 2 and 1,200, **after failures** on 3 cores. | The same load per CPU, timing and assertions. A [new test](ci-on-slow-hosts.md#the-pause-under-http11-load) catches the bug that both forms miss. |
+| "Change tests: skip those that select their source of VOLEs if the environment selects another" | With `DILMUN_TEST_VOLES` they ran the default source, and reported a pass. | CI runs the same tests: it sets that variable for none of them. |
+| "Change a test: the first no_capacity follows the wait for a reconnecting member" | The first refusal of `TestCreationAvoidsGroupsWithoutSpareKeysOrQuorum` has its 2 s from the end of that wait of 4 s. A second must come within 2 s. | It follows 0e69db5d, since which the first took 1.5 to 2.4 s. **Weaker** for those 4 s after a kill. |
