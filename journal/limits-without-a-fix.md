@@ -79,22 +79,22 @@ The copy has no witness, so 4 proven peers or all 6 answer its restart check. An
 | Reset clocks hide an outage | The first looks like 3 clocks that are ahead, which must not stop a quorum. The second looks like a timely catch-up from one peer. | `TestResetClocksHideNoOutage` |
 | A replace order can name an old roster | That member and 3 stolen keys look like a quorum that returns from an outage, and must be able to replace its 3 lost machines. | `TestReplaceOrderWithAnOldRosterIsNotCertifiedOnABranch` |
 | A recovery can have to trust one holder | No signature covers that state, or only keys that the checkpoint distrusts. A forged one looks the same, and P9 requires that the true one signs again. Earlier releases and lost disks cannot sign afterwards. | `TestStateWithoutVerifiableSignaturesNeedsAnExplicitOrder` and `TestSoleSurvivorCannotForgeAnOwnerAfterACheckpoint` show that only a flag permits it. |
-| A possible fork postpones erasure | 4 members cannot tell whether the other 3 had a branch with one of them, restored since, that gave the slot to a live key. Erasing would lose that key (P5). A true conflict can have one witness, so one report must count. | `TestConflictThatHaltsTheLogStartsAnErasureHold` shows the hold. |
-| A shard that is declared lost is never refreshed | Fewer than 4 shares of degree 3 cannot be refreshed without making each absent file useless, which may be the fourth (P9). Keeping its records would keep the whole log for good. | None; no member could do it. |
+| A possible fork postpones erasure | 4 members cannot tell whether the other 3 had a branch with one of them, restored since, that gave the slot to a live key. Erasing would lose that key (P5). A true conflict can have one witness, and that may have no proof: each branch rotates the member keys, and the entries since the fork may be compacted, or their holder gone. So one report must count. | `TestConflictThatHaltsTheLogStartsAnErasureHold` shows the hold. |
 
 ## The former table of limits
 
-`security.md` had a second table, of 25 limits without a checked argument. A model sorted them.
+`security.md` had a second table, of 25 limits without a checked argument. A model sorted them, and another tried to refute the result, from its text alone.
 
 | rows | outcome |
 | --- | --- |
 | Raft terms; a rebooted machine | They were known issues too, and are listed only there. |
 | A leader fills the disks; only the leader heals; 3 round trips per refresh; ECDSA's search in a partition; unverified certificates of a rejoin; a name's home group | Open bugs with tests. The fixes to try are [a budget](bug-corrupt-leader-fills-disks.md), [a relay](bug-member-without-leader-link.md), [offers sent ahead](bug-refresh-stops-with-partial-links.md), signers that report their links before a request, certificates from several peers, and [a lookup in every group](bug-name-needs-its-route.md). |
 | A recovery from snapshots; only the log and the snapshots record keys | Part of "A recovery order undoes changes". Each needs 4 lost logs, and any further copy on those machines can be lost with them. |
-| An unsigned log; a missed checkpoint; a slot on another branch; a lost shard | The last 3 rows above. |
+| An unsigned log; a missed checkpoint; a slot on another branch | The last 2 rows above. |
+| A lost shard is never refreshed | An open bug. The argument was that a refresh voids each absent file. The review refuted it: a sharing of zero needs no share, and can be sealed to the absent seats. Such records would grow without a bound. |
 | A stolen credential; a direct request; a flood; a client's checkpoint; the group key; a repair beside 3 failures; a corrupt member's view of creations | They break no promise, and are in the threat model. The checkpoint and the group key need 4 stolen members, and the repair is a fourth failure. |
 | The 128 bits of a key ID; the random generator; intervals below 10 s | Assumptions, in the sections that they qualify. |
 | A creation without its owners' signatures | A property of the API, which `api.md` states. |
 
-A kill between the removal of a node's files and their rescue copy is a lost disk, which P5 covers. Unlinked files end with the process, so only a standing copy would help, and a removal can take that too.
+A kill between the removal of a node's files and their rescue copy is a lost disk, and P5 covers up to 3. Unlinked files end with the process, so only a standing copy would help, and a removal can take that too.
 A moved or defragmented keystore, later swap and an old rescue directory are devices that keep erased shares: a process cannot find blocks that it no longer owns.
