@@ -993,4 +993,3 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change a test: the largest batch must succeed without a repetition", "Change a test: use the default timeout with the race detector too" | The repetition of a refused batch, and a timeout of 8 s, are gone. | Stricter. |
 | "Change a test: halve the paused node's CPUs and its HTTP/1.1 load" | One CPU and 600 requests/s instead of 2 and 1,200, **after failures** on 3 cores. | The same load per CPU, timing and assertions. A [new test](ci-on-slow-hosts.md#the-pause-under-http11-load) catches the bug that both forms miss. |
 | "Change tests: skip those that select their source of VOLEs if the environment selects another" | With `DILMUN_TEST_VOLES` they ran the default source, and reported a pass. | CI runs the same tests: it sets that variable for none of them. |
-| "Change a test: the first no_capacity follows the wait for a reconnecting member" | The first refusal of `TestCreationAvoidsGroupsWithoutSpareKeysOrQuorum` has its 2 s from the end of that wait of 4 s. A second must come within 2 s. | It follows 0e69db5d, since which the first took 1.5 to 2.4 s. **Weaker** for those 4 s after a kill. |

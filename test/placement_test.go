@@ -225,18 +225,12 @@ func (c *cluster) stopKeyGeneration(group int) {
 func TestCreationAvoidsGroupsWithoutSpareKeysOrQuorum(t *testing.T) {
 	c := startCluster(t, localcluster.Options{NodeCount: 2 * seat.Count})
 	c.stopKeyGeneration(0)
-	// For 4 s after a member's last heartbeat, creations wait for it, because it may only be replacing its connection.
-	reconnectDeadline := time.Now().Add(4 * time.Second)
 	var err error
 	var start time.Time
 	for err == nil {
 		start = time.Now()
 		_, err = c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{Group: new(0)})
 	}
-	require.Equal(t, client.CodeNoCapacity, client.GetErrorCode(err), err)
-	require.Less(t, min(time.Since(start), time.Since(reconnectDeadline)), answerLimit)
-	start = time.Now()
-	_, err = c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{Group: new(0)})
 	require.Equal(t, client.CodeNoCapacity, client.GetErrorCode(err), err)
 	require.Less(t, time.Since(start), answerLimit)
 
