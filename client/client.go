@@ -124,7 +124,7 @@ func New(ctx context.Context, profile *Profile, options Options) (*Client, error
 	c.roots, roots.OnUnknownAuthority = roots, c.fetchAuthorities
 	c.router = routing.NewRouter(routing.Config{
 		Roots: roots, Dialer: options.Dialer, Protocol: options.Protocol, GetTopology: c.topology.Load, AdoptTopology: c.adoptTopology,
-		NeedsDocument: c.needsDocument, CompareTopology: c.compareTopology,
+		NeedsDocument: c.needsDocument, CompareTopology: c.compareTopology, OnUnreachableGroup: c.pollForNewAddresses,
 		GetDegradedSeats: func(group uint16) seat.Set { return c.direct.GetDegradedSeats(group) },
 	})
 	c.direct = dialer.NewPool(dialer.Config{

@@ -156,10 +156,16 @@ func (c *Client) listTopologySources() []*routing.Node {
 	return nodes
 }
 
-// pollAfterError looks for a topology in which the members of a group without a quorum have other addresses.
-// A direct connection reports its node's topology version, so it skips a connected group, and the addresses that are being dialed.
 func (c *Client) pollAfterError(err error, group uint16) {
-	if apierror.GetCode(err) != apierror.NoQuorum || c.direct.GetConnectedSeats(group) != 0 {
+	if apierror.GetCode(err) == apierror.NoQuorum {
+		c.pollForNewAddresses(group)
+	}
+}
+
+// pollForNewAddresses looks for a topology in which the members of a group without a quorum have other addresses.
+// A direct connection reports its node's topology version, so it skips a connected group, and the addresses that are being dialed.
+func (c *Client) pollForNewAddresses(group uint16) {
+	if c.direct.GetConnectedSeats(group) != 0 {
 		return
 	}
 	c.router.StartPoll(func() []*routing.Node {

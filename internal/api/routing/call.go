@@ -96,8 +96,10 @@ type execution[Response any] struct {
 	ctx       context.Context
 	// queue holds the members that this round has yet to ask.
 	queue []*Node
-	// results has capacity for one attempt per seat, so that no attempt blocks.
+	// results has capacity for one attempt per seat, so that only those at former addresses can block.
 	results chan attemptResult[Response]
+	// askedNodes holds the node of each seat's last attempt, or nil once followMovedGroup has abandoned that.
+	askedNodes [seat.Count]*Node
 	// running has an attempt in flight, and late is its part that is older than failoverDelay.
 	running, late seat.Set
 	// failures holds the error of each seat's last attempt.
@@ -185,7 +187,7 @@ func runAttempts[Response any](ctx context.Context, router *Router, call Call[Re
 	for roundCount := 1; ; {
 		select {
 		case result := <-e.results:
-			if result.err != nil && attemptCtx.Err() != nil {
+			if result.err != nil && attemptCtx.Err() != nil || result.node != e.askedNodes[result.node.GetSeat()] {
 				continue
 			}
 			if isDone, err := e.handleResult(result); err != nil {
@@ -198,8 +200,10 @@ func runAttempts[Response any](ctx context.Context, router *Router, call Call[Re
 			}
 		case <-e.failoverTimer.C:
 			e.markLateAttempts()
+			e.followMovedGroup()
 		case <-nextRound:
 			nextRound = nil
+			e.followMovedGroup()
 			e.startRound()
 		case <-quorumCheckTime:
 		case <-attemptCtx.Done():
@@ -275,14 +279,17 @@ func (e *execution[Response]) startAttempts() {
 		if e.running != 0 || e.isRefused {
 			ctx = retry.MarkRepeated(ctx)
 		}
-		e.running = e.running.With(index)
+		e.running, e.askedNodes[index] = e.running.With(index), node
 		if e.isExtra {
 			e.isExtra, e.extra = false, e.extra.With(index)
 		}
 		e.failoverTimer.Reset(failoverDelay)
 		go func() {
 			response, err := e.Send(ctx, node)
-			e.results <- attemptResult[Response]{node, response, err, time.Since(now)}
+			select {
+			case e.results <- attemptResult[Response]{node, response, err, time.Since(now)}:
+			case <-ctx.Done():
+			}
 		}()
 	}
 }

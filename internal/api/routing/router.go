@@ -44,6 +44,8 @@ type Config struct {
 	GetDegradedSeats func(group uint16) seat.Set
 	// AdoptTopology must verify the document, which a node claims to be newer. Without it, the Router fetches none.
 	AdoptTopology func(ctx context.Context, document []byte) error
+	// OnUnreachableGroup, unless it is nil, is called repeatedly while a call reaches no member of its group. It must not block.
+	OnUnreachableGroup func(group uint16)
 	// NeedsDocument may be nil. If it holds for a node's version that is not newer, the Router passes that node's unverified document to CompareTopology.
 	NeedsDocument   func(node int, version uint64) bool
 	CompareTopology func(node int, version uint64, document []byte)
