@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
@@ -90,6 +91,8 @@ type NodeStatus struct {
 	HasInvalidCertificate bool
 	// HasFailedLookup reports that Err is this client's failure to resolve the node's host name.
 	HasFailedLookup bool
+	// lacksDescriptor reports that Err is this client's failure to open a socket, which says nothing about the node.
+	lacksDescriptor bool
 
 	// Seats is the node's view of the 7 members of its group.
 	Seats []SeatStatus
@@ -150,7 +153,8 @@ func (c *Client) GetNodeStatus(ctx context.Context, node int) (*NodeStatus, erro
 }
 
 // GetStatus asks every node, and needs no quorum. A node that does not answer
-// has Err set. The call fails only if nodes answer and all refuse the credential.
+// has Err set. The call fails only if nodes answer and all refuse the credential,
+// or if this process lacks the file descriptors to ask them all.
 func (c *Client) GetStatus(ctx context.Context) (*FleetStatus, error) {
 	request := &auth.Request{Operation: auth.GetStatus}
 	if err := c.authorizeRequest(request, nil); err != nil {
@@ -170,6 +174,8 @@ func (c *Client) GetStatus(ctx context.Context) (*FleetStatus, error) {
 	for _, status := range fleet.Nodes {
 		if status.Err == nil {
 			hasAnswer = true
+		} else if status.lacksDescriptor {
+			return nil, apierror.New(apierror.Unavailable, "this process has no file descriptor for node %d, and needs one for each of %d nodes; raise `ulimit -n`", status.Node, len(fleet.Nodes))
 		} else if apierror.GetCode(status.Err) != apierror.Unavailable {
 			refusal = status.Err
 		}
@@ -251,6 +257,7 @@ func (c *Client) fetchNodeStatus(ctx context.Context, number int, request *auth.
 		response, err := node.Cluster.GetStatus(ctx, &dilmunv1.GetStatusRequest{Authorization: apiwire.EncodeAuthorization(request)})
 		_, status.HasInvalidCertificate = errors.AsType[*tls.CertificateVerificationError](err)
 		_, status.HasFailedLookup = errors.AsType[*net.DNSError](err)
+		status.lacksDescriptor = errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 		if err == nil && len(response.GetSeats()) != seat.Count {
 			err = apierror.New(apierror.Unavailable, "the status has %d seats, expected %d", len(response.GetSeats()), seat.Count)
 		}
