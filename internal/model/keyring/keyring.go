@@ -73,6 +73,8 @@ type Ring struct {
 	latestKeys *ShardKeys
 	// shardCount exceeds every shard in keys.
 	shardCount uint32
+	// lostShards holds the shards whose keys have IsLost.
+	lostShards map[uint32]struct{}
 
 	// The fields below belong to the writer.
 	observer       GenerationObserver
@@ -82,7 +84,7 @@ type Ring struct {
 
 // New returns an empty ring that is not serving.
 func New() *Ring {
-	r := &Ring{keys: map[uint32]*ShardKeys{}, shares: map[uint32]shardShares{}}
+	r := &Ring{keys: map[uint32]*ShardKeys{}, shares: map[uint32]shardShares{}, lostShards: map[uint32]struct{}{}}
 	r.peerKeys.Store(&[seat.Count]roster.Key{})
 	return r
 }
@@ -186,12 +188,18 @@ func (r *Ring) HasAllKeys() bool {
 
 // LacksShares reports whether this member cannot sign, or cannot for more than 1 in 1,000 shards.
 // The newest shard counts only once it has a key, because every member installs its shares some time after its record.
+// A shard that is declared lost does not count, because no other member is a better signer for it.
 func (r *Ring) LacksShares() bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	missingCount := len(r.keys) - len(r.shares)
-	if newest := r.keys[r.shardCount-1]; newest != nil && newest.Slots.Len() == 0 && r.shares[newest.Shard].values == nil {
+	if newest := r.keys[r.shardCount-1]; newest != nil && !newest.IsLost && newest.Slots.Len() == 0 && r.shares[newest.Shard].values == nil {
 		missingCount--
+	}
+	for shard := range r.lostShards {
+		if r.shares[shard].values == nil {
+			missingCount--
+		}
 	}
 	return !r.isServing || missingCount*1000 > len(r.keys)
 }
@@ -232,7 +240,12 @@ func (r *Ring) SetServing(isServing bool) {
 
 // SetKeys publishes the public data of a shard.
 func (r *Ring) SetKeys(keys *ShardKeys) {
-	r.applyChange(func() { r.keys[keys.Shard], r.latestKeys, r.shardCount = keys, keys, max(r.shardCount, keys.Shard+1) })
+	r.applyChange(func() {
+		r.keys[keys.Shard], r.latestKeys, r.shardCount = keys, keys, max(r.shardCount, keys.Shard+1)
+		if delete(r.lostShards, keys.Shard); keys.IsLost {
+			r.lostShards[keys.Shard] = struct{}{}
+		}
+	})
 	if observer, isKeyObserver := r.observer.(KeyObserver); isKeyObserver {
 		observer.ObserveKeys(keys.Shard)
 	}
