@@ -7,6 +7,7 @@ import type { WalletOrigin } from "./generated/dilmun/v1/keys_pb.js";
 import type { Scheme } from "./key-id.js";
 
 const MAX_PATH_LENGTH = 16;
+const MAX_DEPTH = 255;
 const MAX_NON_HARDENED_INDEX = 2 ** 31 - 1;
 export const DIGEST_SIZE = 32;
 
@@ -57,6 +58,8 @@ export function validateDerivation(scheme: Scheme, { path = [], taproot = false,
 export function deriveChild(root: RootKey, path: readonly number[], prefix?: BitcoinPrefix): HDKey {
   checkArgument(root.scheme !== "ed25519", "BIP-32 requires a secp256k1 key, but the key's scheme is ed25519");
   validateDerivation(root.scheme, { path });
+  const depth = (root.origin?.depth ?? 0) + path.length;
+  checkArgument(depth <= MAX_DEPTH, `derived depth ${depth} exceeds ${MAX_DEPTH}; use a shorter path`);
   const master = new HDKey({
     publicKey: root.compressedPublicKey,
     chainCode: root.chainCode,
