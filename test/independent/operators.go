@@ -236,10 +236,23 @@ func (w *workload) pushUnapprovedTopology(node int, label string, document []byt
 func (w *workload) replaceCA() {
 	log.Printf("replacing the CA")
 	w.orderMutex.Lock()
+	formerCertificates := w.readNodeCertificates()
 	w.runOrder(ruleCA, "fleet", "replace-ca")
 	w.expectExitCode(ruleCA, exitCodeFailure, "fleet", "retire-ca") // the nodes have the old certificates
 	w.orderMutex.Unlock()
 	w.requireSuccess(w.api.loadCertificates(w.directory))
+	// replace-ca omits the nodes of a group without a quorum, and its warning asks for `fleet renew` once they run.
+	w.expectWithin(ruleCA, "the manifest has a new certificate for every node", recoveryTimeout, func() bool {
+		w.orderMutex.Lock()
+		defer w.orderMutex.Unlock()
+		if !slices.ContainsFunc(w.readNodeCertificates(), func(certificate string) bool { return slices.Contains(formerCertificates, certificate) }) {
+			return true
+		}
+		// It fails beside a group without a quorum, but saves the other certificates.
+		_, err := w.runCommand("fleet", "renew")
+		log.Printf("replace-ca has omitted nodes; the error of fleet renew is %v", err)
+		return false
+	})
 	// The command fails while a scenario has removed a node's keystore.
 	w.expectWithin(ruleCA, "node install succeeds", recoveryTimeout, func() bool {
 		w.orderMutex.Lock()
@@ -247,6 +260,21 @@ func (w *workload) replaceCA() {
 		_, err := w.runCommand("node", "install", "--dir", w.directory, "--manifest", filepath.Join(w.directory, "manifest.json"))
 		return err == nil
 	})
+}
+
+// readNodeCertificates returns those of the manifest's enrolled nodes. It needs orderMutex.
+func (w *workload) readNodeCertificates() (certificates []string) {
+	var manifest struct {
+		Nodes []struct{ Certificate string }
+	}
+	data, err := os.ReadFile(filepath.Join(w.directory, "manifest.json"))
+	w.requireSuccess(errors.Join(err, json.Unmarshal(data, &manifest)))
+	for _, node := range manifest.Nodes {
+		if node.Certificate != "" {
+			certificates = append(certificates, node.Certificate)
+		}
+	}
+	return certificates
 }
 
 // retireCA leaves the JSON client with only the new CA for its further connections.
