@@ -274,6 +274,9 @@ func (w *workload) readNodeCertificates() (certificates []string) {
 			certificates = append(certificates, node.Certificate)
 		}
 	}
+	if len(certificates) == 0 {
+		w.requireSuccess(errors.New("manifest.json has no certificate"))
+	}
 	return certificates
 }
 
