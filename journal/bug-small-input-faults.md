@@ -9,3 +9,10 @@ A model tester who followed the manual found these at 82e9f125. The fixes cost n
 | The namespace `Acme` was refused for its size. | One message served both causes. | `TestInvalidNamespaceGetsItsCause` |
 | While signing was held, `dilmun sign` advised `key enable`. | The advice followed the error's code. A message that names an order now gets none. | `TestErrorThatNamesAnOrderGetsNoOtherRemedy` |
 | The agent refused a line of the import file. | The manual said "the same fields", but protobuf's JSON has bytes in Base64, and no array for a string. Hex is valid Base64 too, so the manual was corrected instead of guessing. | |
+
+A later model tester found two more.
+
+| fault | cause and fix | test, which failed before |
+| --- | --- | --- |
+| KMS refused `alias/ed25519/`, which is a valid label. | It also looked up the empty label of that scheme. An empty rest is now no such reading. | `TestAliasOfOnlyASchemeAndASlashIsALabel` |
+| TypeScript threw a plain `Error` for a child of an imported key of depth 255. | Only the library checked the depth. The SDK now does, as in Go. | "a path below depth 255 is an invalid argument" |

@@ -993,3 +993,5 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change a test: the largest batch must succeed without a repetition", "Change a test: use the default timeout with the race detector too" | The repetition of a refused batch, and a timeout of 8 s, are gone. | Stricter. |
 | "Change a test: halve the paused node's CPUs and its HTTP/1.1 load" | One CPU and 600 requests/s instead of 2 and 1,200, **after failures** on 3 cores. | The same load per CPU, timing and assertions. A [new test](ci-on-slow-hosts.md#the-pause-under-http11-load) catches the bug that both forms miss. |
 | "Change tests: skip those that select their source of VOLEs if the environment selects another" | With `DILMUN_TEST_VOLES` they ran the default source, and reported a pass. | CI runs the same tests: it sets that variable for none of them. |
+| "Change a check: renew the certificates that replace-ca has omitted" | The independent check runs `fleet renew` while the manifest has a former certificate, and requires a new one for every node within 60 s. | It ignored the warning of `replace-ca` beside a stopped group, and counted the correct refusal of `retire-ca` as a violation. It cannot tell a wrong omission from a right one. A second model read it. |
+| "Look for a group's new addresses within the call" | The expected failure `TestFirstCallReachesAGroupWhoseAddressesHaveAllChanged` is a plain test with 6 cases, and a timeout of 30 s. | Fixed. The former code polled only after the timeout, whatever its length. |
