@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"maps"
@@ -28,6 +29,9 @@ import (
 // A refusal that has been decoded costs a tenth of a signature (journal/cost-of-a-refusal.md). So a credential may cause
 // refusalsPerAnswer of them for each other answer, beside refusalsPerSecond. Its further Sign calls are refused unread.
 const refusalsPerAnswer, refusalsPerSecond, maxRefusalTokenCount = 2, 100, 256
+
+// maxHostCount bounds Server.proxyFlags. An evicted proxy is recognized again as it was at first.
+const maxHostCount = 4096
 
 // refusalBudget is the token bucket of one credential. It applies for admission.RetryAfter after each decoded refusal.
 type refusalBudget struct {
@@ -68,9 +72,11 @@ func (b *refusalBudget) recordAnswer(scheme keyid.Scheme, isRefusal bool, now ti
 // apiConnection is the state of one connection of the API.
 type apiConnection struct {
 	// budget is that of the first credential that the connection has proven. So a claim charges no other credential.
-	// It applies until the connection proves another, as that of a proxy does once a call of the second has won a token.
-	budget   atomic.Pointer[refusalBudget]
-	isShared atomic.Bool
+	budget atomic.Pointer[refusalBudget]
+	// isProxy belongs to all connections from host, and is set before budget. It is true once one of them has proven two
+	// credentials. A proxy may send the next call of either over any of its connections, so no budget applies to them.
+	isProxy atomic.Pointer[atomic.Bool]
+	host    string
 	// prepaidCount calls have taken their tokens in the HTTP/2 filter, and have yet to reach the handler.
 	prepaidCount atomic.Int64
 }
@@ -89,6 +95,7 @@ func attachConnection(ctx context.Context, conn net.Conn) context.Context {
 	if filtered, isFiltered := conn.(filteredConn); isFiltered {
 		conn, state = filtered.NetConn(), filtered.state
 	}
+	state.host, _, _ = net.SplitHostPort(conn.RemoteAddr().String()) // Addresses without a port count as one host.
 	return context.WithValue(connlimit.AttachConn(ctx, conn), apiConnectionKey{}, state)
 }
 
@@ -98,9 +105,9 @@ func getConnection(ctx context.Context) *apiConnection {
 	return c
 }
 
-// getBudget returns nil unless c has proven exactly one credential.
+// getBudget returns nil if c has proven no credential, or comes from a proxy.
 func (c *apiConnection) getBudget() *refusalBudget {
-	if c == nil || c.isShared.Load() {
+	if c == nil || c.budget.Load() == nil || c.isProxy.Load().Load() {
 		return nil
 	}
 	return c.budget.Load()
@@ -113,8 +120,13 @@ func (s *Server) recordCredential(ctx context.Context, credentialID string) {
 		if !isKnown {
 			budget, _ = s.refusalBudgets.LoadOrStore(credentialID, new(refusalBudget))
 		}
+		if c.isProxy.Load() == nil {
+			isProxy := new(atomic.Bool)
+			known, _, _ := s.proxyFlags.PeekOrAdd(c.host, isProxy)
+			c.isProxy.CompareAndSwap(nil, cmp.Or(known, isProxy))
+		}
 		if c.budget.CompareAndSwap(nil, budget.(*refusalBudget)); c.budget.Load() != budget {
-			c.isShared.Store(true)
+			c.isProxy.Load().Store(true)
 		}
 	}
 }

@@ -20,7 +20,14 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/server/apiserver"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
+
+func addOtherCredential(cluster *apitest.Cluster) {
+	cluster.PublishTopology(func(next *topology.Topology) {
+		next.Credentials = append(next.Credentials, topology.Credential{ID: "other", PublicKey: roster.GetPublicKey(apitest.DeriveKey("other")), Roles: topology.AllRoles})
+	})
+}
 
 // The backend refuses every signature, so each call that reaches it has cost the node a decoding and a verification.
 func TestFloodIsRefusedUnreadInEveryProtocol(t *testing.T) {
@@ -33,9 +40,7 @@ func TestFloodIsRefusedUnreadInEveryProtocol(t *testing.T) {
 			}
 		}
 	})
-	cluster.PublishTopology(func(next *topology.Topology) {
-		next.Credentials = append(next.Credentials, topology.Credential{ID: "other", PublicKey: roster.GetPublicKey(apitest.DeriveKey("other")), Roles: topology.AllRoles})
-	})
+	addOtherCredential(cluster)
 	id, node := createKey(t, cluster, 0), cluster.Nodes[0]
 	request := signRequest(auth.Request{Operation: auth.Sign, KeyID: id})
 	otherRequest := *request
@@ -100,4 +105,58 @@ func TestOverloadOfAnotherGroupRefusesNothingUnread(t *testing.T) {
 		require.Equal(t, apierror.Overloaded, getCode(err), err)
 	}
 	require.Zero(t, unreadCount.Load())
+}
+
+// countUnreadRefusals sends flood over keys from 8 callers, with probe as every tenth call, and returns how many probes did not reach
+// the backend, which refuses every signature. The probes begin after 400 calls, and end at the first such refusal or after maxCallCount.
+func countUnreadRefusals(t *testing.T, node *apitest.Node, keys dilmunv1connect.KeyServiceClient, flood, probe *auth.Request, maxCallCount int64) int64 {
+	refusal := apierror.NewOverloaded(admission.RetryAfter, "the queue is full")
+	node.SetFaults(apitest.Faults{Err: refusal})
+	var callCount, unreadCount atomic.Int64
+	var callers errgroup.Group
+	for range 8 {
+		callers.Go(func() error {
+			for index := callCount.Add(1); index <= maxCallCount && unreadCount.Load() == 0; index = callCount.Add(1) {
+				request := flood
+				if index > 400 && index%10 == 0 {
+					request = probe
+				}
+				if _, err := apiwire.SendSign(t.Context(), keys, request); getCode(err) != apierror.Overloaded {
+					return err
+				} else if request == probe && apiwire.DecodeError(err).Message != refusal.Message {
+					unreadCount.Add(1)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, callers.Wait())
+	return unreadCount.Load()
+}
+
+// One connection of a proxy's pool has carried both credentials, and the next one at first only the flood.
+func TestFloodThroughAProxyRefusesNoOtherCredentialUnread(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.StartCluster(t, 1)
+	addOtherCredential(cluster)
+	request, keys := signRequest(auth.Request{Operation: auth.Sign, KeyID: createKey(t, cluster, 0)}), connectNode(t, cluster, 0)
+	otherRequest := *request
+	otherRequest.Sign(apitest.ClusterID, "other", apitest.DeriveKey("other"))
+	for _, next := range []*auth.Request{request, &otherRequest} {
+		_, err := apiwire.SendSign(t.Context(), keys, next)
+		require.NoError(t, err)
+	}
+	for _, isHTTP2 := range []bool{false, true} {
+		keys = dilmunv1connect.NewKeyServiceClient(newHTTPClient(t, cluster, 0, isHTTP2), "https://"+cluster.Nodes[0].Address)
+		require.Zero(t, countUnreadRefusals(t, cluster.Nodes[0], keys, request, &otherRequest, 500), "isHTTP2 is %v", isHTTP2)
+	}
+}
+
+func TestFloodOnOneKeyRefusesNoOtherKeyUnread(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.StartCluster(t, 1)
+	busyRequest := signRequest(auth.Request{Operation: auth.Sign, KeyID: createKey(t, cluster, 0)})
+	idleRequest := signRequest(auth.Request{Operation: auth.Sign, KeyID: createKey(t, cluster, 0)})
+	unreadCount := countUnreadRefusals(t, cluster.Nodes[0], connectNode(t, cluster, 0), busyRequest, idleRequest, 20_000)
+	testenv.ExpectFailure(t, "A flood on one key refuses its credential's other keys", func(t require.TestingT) { require.Zero(t, unreadCount) })
 }

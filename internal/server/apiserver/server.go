@@ -63,6 +63,8 @@ type Server struct {
 	// refusalBudgets maps the ID of a proven credential to its *refusalBudget.
 	refusalBudgets sync.Map
 	unreadRefusals atomic.Pointer[unreadRefusals]
+	// proxyFlags maps a host that has proven a credential to the isProxy of its connections.
+	proxyFlags *lru.Cache[string, *atomic.Bool]
 	// credentialWaitCount counts the calls of verifyCredential that wait.
 	credentialWaitCount atomic.Int64
 }
@@ -71,6 +73,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{config: config, mux: http.NewServeMux(), metrics: apihandler.NewMetrics(config.Registerer, "dilmun_api")}
 	s.chargedCreations, _ = lru.New[string, struct{}](chargedCreationCount) // It fails only for a size below 1.
+	s.proxyFlags, _ = lru.New[string, *atomic.Bool](maxHostCount)
 	s.resultSamples.Store(&[]resultSample{{time: time.Now()}})
 	s.group, _ = topology.LocateNode(config.Node)
 	s.router = routing.NewRouter(routing.Config{Roots: config.Roots, Dialer: config.Dialer, GetTopology: config.Backend.GetTopology, AdoptTopology: config.Backend.AdoptTopology})
