@@ -21,12 +21,15 @@ A connection counted as shared only after it had proven a second credential itse
 ## Fix
 
 Once one connection has proven two credentials, no budget applies to any connection from its host, until the node restarts. `TestFloodThroughAProxyRefusesNoOtherCredentialUnread` fails without that.
-The cost: a flood from such a host is decoded in full, as before the unread refusals.
+With a proxy that had carried both credentials before the flood, 2 of 3 runs refused neither caller, on either protocol.
+In the third, on a shared host whose load was not recorded, the group signed little: 13 and 29 calls failed with HTTP/2, and latencies reached 5.7 s. Without the fix, one such run refused 4 and 6 with HTTP/2, and 52 and 45 with HTTP/1.1.
+
+That is the cost: a flood from such a host is decoded in full, as in 3b50f466, and can saturate the node.
 
 ## What stays open
 
 - A refusal that reads no body knows no key. `TestFloodOnOneKeyRefusesNoOtherKeyUnread` is expected to fail.
 - If a proxy has never carried two credentials on one connection, the second is refused until one call wins a token: 9 and 6 of the 100 calls.
-- The filter answers at the end of a request, and has neither a timer nor a stream window. So a stalled body got no answer within 20 s, where the limit is 10 s, and a body above 1 MiB cannot end. `TestHiddenStreamThatExceedsItsWindowGetsAFrame` is expected to fail.
+- The filter answers at the end of a request, and has neither a timer nor a stream window. So 2 of 6 stalled bodies got no answer within 20 s, where the limit is 10 s. By reading and by a unit test, a body above 1 MiB cannot end. `TestHiddenStreamThatExceedsItsWindowGetsAFrame` is expected to fail.
 
 The first two need a look at the body before the decision. The filter would have to hold back header blocks, which the server requires in the order of their stream IDs. That was not tried.

@@ -81,7 +81,7 @@ With 7 nodes on one core, 10 times the capacity left 6% of the goodput for gRPC,
 The wrong guess was that Connect's decoding matters most. Cold caches and net/http's three goroutines per request do.
 
 A credential may cause 2 decoded refusals per other answer, and 100 per second. So up to 3 times the capacity nothing changes, and a busy key still delays no other. Beyond that, its `Sign` calls are refused without regard to their keys.
-Only a connection that has proven exactly one credential is charged, so a claim harms no other credential.
+Only a connection that has proven exactly one credential is charged, so a claim harms no other credential. That [did not cover a proxy's pool](bug-unread-refusals-hit-other-callers.md).
 A second model's review found that another group's refusals counted too, and that a forwarding node's connection could be charged. Both are now exempt, and so are the SDKs. A flood that a node only forwards still costs full refusals.
 
 `network/http2filter` is not the connection loop that was rejected above. net/http still runs the protocol, and until the filter's first answer on a connection, which needs a credential, it gets the client's bytes unchanged.
