@@ -28,6 +28,7 @@ type updateHandler = apiwire.UpdateHandler
 
 // NewAgent returns an Agent that works until c is closed, and creates up to maxCreateCount keys per call.
 func (c *Client) NewAgent(maxCreateCount uint32) *Agent {
+	c.hasAgent.Store(true)
 	a := &Agent{client: c, maxCreateCount: maxCreateCount}
 	a.sessionGenerations, _ = lru.New[sessionDraft, []byte](maxSessionDraftCount) // The size is positive.
 	a.updateHandler = a.updateKey

@@ -17,11 +17,11 @@ func (a *Agent) ImportKeys(ctx context.Context, message *dilmunv1.ImportKeysRequ
 	if len(inputs) == 0 || len(inputs) > maxAgentImportCount {
 		return nil, apierror.New(apierror.InvalidArgument, "inputs has %d elements, expected 1 to %d", len(inputs), maxAgentImportCount).WithOutcome(apierror.OutcomeRejected)
 	}
-	release, err := a.client.admitImport(len(inputs))
+	ticket, err := a.client.admitImport(len(inputs))
 	if err != nil {
 		return nil, err
 	}
-	defer release()
+	defer ticket.release(ctx)
 	imports := make([]*Import, len(inputs))
 	for index, input := range inputs {
 		if imports[index], err = decodeImport(input); err != nil {
@@ -29,7 +29,7 @@ func (a *Agent) ImportKeys(ctx context.Context, message *dilmunv1.ImportKeysRequ
 		}
 		defer imports[index].Erase()
 	}
-	results, err := a.client.importAdmitted(ctx, imports, ImportOptions{})
+	results, err := a.client.importAdmitted(ctx, ticket, imports, ImportOptions{})
 	if err != nil {
 		return nil, err
 	}

@@ -101,6 +101,9 @@ type session struct {
 	defaultNamespace defaultNamespace
 	// requestQueues maps a requestQueueID to its *requestQueue.
 	requestQueues sync.Map
+	// queuedCount is the number of requests in all requestQueues, which is bounded if hasAgent.
+	queuedCount atomic.Int64
+	hasAgent    atomic.Bool
 }
 
 // New returns a client for the cluster in profile. It uses the network only if

@@ -309,7 +309,7 @@ func (c *creation) fetchBatch(ctx context.Context, request auth.Request) ([]Key,
 	for step := range uint32(auth.MaxRouteStep) {
 		start := time.Now()
 		routed := request.WithRoute(auth.Route{Group: group, Step: step})
-		keys, err := runInTurn(ctx, c.client, routed, func(timed *Client) ([]Key, error) {
+		keys, err := runInTurn(ctx, c.client, routed, func(ctx context.Context, timed *Client) ([]Key, error) {
 			return (&creation{client: timed}).fetchFromGroup(routing.WithReferralCount(ctx, int(step)), routed)
 		})
 		referral, isReferred := errors.AsType[groupReferral](err)

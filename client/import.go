@@ -113,17 +113,17 @@ type ImportOptions struct {
 
 // ImportKey imports one key. See ImportKeys.
 func (c *Client) ImportKey(ctx context.Context, input ImportInput) (*Key, error) {
-	release, err := c.admitImport(1)
+	ticket, err := c.admitImport(1)
 	if err != nil {
 		return nil, err
 	}
-	defer release()
+	defer ticket.release(ctx)
 	parsed, err := ParseImport(input)
 	if err != nil {
 		return nil, err
 	}
 	defer parsed.Erase()
-	results, err := c.importAdmitted(ctx, []*Import{parsed}, ImportOptions{})
+	results, err := c.importAdmitted(ctx, ticket, []*Import{parsed}, ImportOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -134,17 +134,18 @@ func (c *Client) ImportKey(ctx context.Context, input ImportInput) (*Key, error)
 // role import, and a group whose 7 members all run. It returns one result per key. After an error or
 // a crash some keys may exist; repeat the call, which returns those and imports the others.
 // Concurrent calls share their requests. Those of up to 64 keys may have 1,024 keys in progress. The larger ones may have
-// 4,096 per group, and each has at most 3,072. A further call gets CodeOverloaded at once.
+// 4,096 per group, and each has at most 3,072. Further large calls wait, up to 16,384 keys per group in all.
+// A call beyond these limits gets CodeOverloaded at once, and so do the waiting ones.
 func (c *Client) ImportKeys(ctx context.Context, imports []*Import, options ImportOptions) ([]ImportResult, error) {
-	release, err := c.admitImport(len(imports))
+	ticket, err := c.admitImport(len(imports))
 	if err != nil {
 		return nil, err
 	}
-	defer release()
-	return c.importAdmitted(ctx, imports, options)
+	defer ticket.release(ctx)
+	return c.importAdmitted(ctx, ticket, imports, options)
 }
 
-func (c *Client) importAdmitted(ctx context.Context, imports []*Import, options ImportOptions) (results []ImportResult, err error) {
+func (c *Client) importAdmitted(ctx context.Context, ticket *importTicket, imports []*Import, options ImportOptions) (results []ImportResult, err error) {
 	if index := slices.IndexFunc(imports, func(i *Import) bool { return i == nil || i.secret == nil || i.secret.Scalar.GetCurve() == 0 }); index >= 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "imports[%d] is no result of ParseImport, or is erased", index)
 	}
@@ -158,7 +159,7 @@ func (c *Client) importAdmitted(ctx context.Context, imports []*Import, options 
 		options.OnProgress = func(_ int, batch []ImportResult) { results = append(results, batch...) }
 	}
 	options.StallTimeout = cmp.Or(options.StallTimeout, batchRetryTimeout)
-	if err := newImporter(c, options, len(imports)).importAll(ctx, imports); err != nil {
+	if err := newImporter(c, options, len(imports)).importAll(ctx, ticket, imports); err != nil {
 		return nil, apierror.SetOutcome(err, apierror.OutcomeUnknown)
 	}
 	return results, nil

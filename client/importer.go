@@ -48,8 +48,8 @@ func newImporter(c *Client, options ImportOptions, keyCount int) *importer {
 
 func (m *importer) recordProgress() { m.progressTime.Store(new(time.Now())) }
 
-func (m *importer) importAll(ctx context.Context, imports []*Import) error {
-	batchSize := importBatchSize * m.client.GetGroupCount()
+func (m *importer) importAll(ctx context.Context, ticket *importTicket, imports []*Import) error {
+	batchSize := importBatchSize * ticket.groupCount
 	batches, batchCtx := errgroup.WithContext(ctx)
 	batches.SetLimit(maxImportBatchCount)
 	// Each batch reports once the channel of its predecessor is closed.
@@ -58,9 +58,15 @@ func (m *importer) importAll(ctx context.Context, imports []*Import) error {
 	for firstIndex := 0; firstIndex < len(imports) && batchCtx.Err() == nil; firstIndex += batchSize {
 		previous, own := reported, make(chan struct{})
 		reported = own
+		batch, hasTurn := imports[firstIndex:min(firstIndex+batchSize, len(imports))], make(chan struct{})
 		batches.Go(func() error {
-			results, err := m.importBatch(batchCtx, imports[firstIndex:min(firstIndex+batchSize, len(imports))])
+			endTurn, err := ticket.waitForTurn(batchCtx, len(batch), firstIndex == 0)
 			if err != nil {
+				return err
+			}
+			close(hasTurn)
+			results, err := m.importBatch(batchCtx, batch)
+			if endTurn(); err != nil {
 				return err
 			}
 			select {
@@ -71,6 +77,11 @@ func (m *importer) importAll(ctx context.Context, imports []*Import) error {
 			}
 			return nil
 		})
+		// A call waits with one batch, so concurrent calls alternate, and a refused one has stored no key.
+		select {
+		case <-hasTurn:
+		case <-batchCtx.Done():
+		}
 	}
 	return cmp.Or(batches.Wait(), ctx.Err())
 }

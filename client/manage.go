@@ -37,7 +37,7 @@ func (c *Client) readKey(ctx context.Context, request *auth.Request) (*Key, erro
 
 // fetchKey sends an authorized read or change of one key. Only a read has a result with its error: that of fetchConfirmedKeys.
 func (c *Client) fetchKey(ctx context.Context, request *auth.Request) (*Key, error) {
-	return runInTurn(ctx, c, request, func(timed *Client) (*Key, error) { return timed.sendKeyRequest(ctx, request) })
+	return runInTurn(ctx, c, request, func(ctx context.Context, timed *Client) (*Key, error) { return timed.sendKeyRequest(ctx, request) })
 }
 
 func (c *Client) sendKeyRequest(ctx context.Context, request *auth.Request) (*Key, error) {
@@ -193,7 +193,7 @@ func (c *Client) listGroupKeys(ctx context.Context, request *auth.Request) (*Key
 }
 
 func (c *Client) fetchPage(ctx context.Context, request *auth.Request) (*KeyPage, error) {
-	return runInTurn(ctx, c, request, func(timed *Client) (*KeyPage, error) { return timed.sendPageRequest(ctx, request) })
+	return runInTurn(ctx, c, request, func(ctx context.Context, timed *Client) (*KeyPage, error) { return timed.sendPageRequest(ctx, request) })
 }
 
 func (c *Client) sendPageRequest(ctx context.Context, request *auth.Request) (*KeyPage, error) {

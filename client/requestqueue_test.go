@@ -10,15 +10,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
 // The flood exceeds what a client runs and queues, and the test ends before any timeout.
 func TestClientRefusesTheExcessOfAFloodOfAnyRequest(t *testing.T) {
-	const requestCount = admission.MaxWaitingCount + 300
+	const requestCount = client.MaxWaitingCount + 300
 	cluster := startImportCluster(t, 1, func(ctx context.Context, _ int, _ *auth.Request) error {
 		<-ctx.Done()
 		return ctx.Err()
@@ -51,4 +51,29 @@ func TestClientRefusesTheExcessOfAFloodOfAnyRequest(t *testing.T) {
 			require.Contains(t, refusal.Message, "of this client")
 		})
 	}
+}
+
+// Neither kind of change fills its own queue.
+func TestWaitingChangesDoNotFillTheAgent(t *testing.T) {
+	t.Parallel()
+	sdk := startImportCluster(t, 1, func(ctx context.Context, _ int, _ *auth.Request) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}).NewClient(client.Options{Timeout: time.Minute})
+	agent, keyID := sdk.NewAgent(1), keyid.New(0, 0, 0, keyid.Ed25519, make([]byte, 32)).String()
+	timeoutCtx, cancelTimeout := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancelTimeout()
+	ctx, cancel := context.WithCancelCause(timeoutCtx)
+	defer cancel(nil)
+	var requests sync.WaitGroup
+	for range 1800 {
+		for _, send := range []func(context.Context, *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error){agent.DisableKey, agent.EnableKey} {
+			requests.Go(func() {
+				_, err := send(ctx, &dilmunv1.UpdateKeyRequest{KeyId: keyID})
+				cancel(err)
+			})
+		}
+	}
+	requests.Wait()
+	require.ErrorContains(t, context.Cause(ctx), "of this client")
 }

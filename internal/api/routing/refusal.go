@@ -90,9 +90,19 @@ func (e *execution[Response]) selectError() error {
 	case e.OnlyNode == nil && !e.hasQuorum() || selected == nil && e.responseCount >= seat.Threshold:
 		return e.buildNoQuorumError(unavailable)
 	case e.IsWrite && e.mayBeAdmitted():
-		return apierror.New(apierror.Unavailable, "group %d did not confirm the request in time, and may still apply it; repeat it with the same request ID", e.Group)
+		return NewUnconfirmedError(e.Group)
 	}
 	return cmp.Or(selected, buildOverloadedError(e.Group))
+}
+
+// NewUnconfirmedError returns the error of a write whose time has ended beside a quorum.
+func NewUnconfirmedError(group uint16) *apierror.Error {
+	return apierror.New(apierror.Unavailable, "group %d did not confirm the request in time, and may still apply it; repeat it with the same request ID", group)
+}
+
+// ComputeWriteLimit returns the time that a write may take, including a wait before Run.
+func ComputeWriteLimit(quorumTimeout time.Duration) time.Duration {
+	return quorumTimeout + max(writeTimeout, quorumTimeout)
 }
 
 // hasMemberTimeout reports whether a write had a quorum until its members gave up with an error that names the cause.

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"cmp"
-	"context"
 	"math/bits"
 	"slices"
 	"sync"
@@ -62,6 +61,10 @@ type backlog struct {
 type Queue struct {
 	// RefusesExcess leaves only a few requests waiting in overload, so that the others are refused at once.
 	RefusesExcess bool
+	// WaitingLimit replaces MaxWaitingCount, unless it is 0.
+	WaitingLimit int
+	// HasLongTimeout is for requests that may take far longer than RequestTimeout. Only WaitingLimit or a missed deadline then shows overload.
+	HasLongTimeout bool
 
 	mutex                 sync.Mutex
 	credits, runningCount int
@@ -107,10 +110,12 @@ func (q *Queue) RefuseIfFull(key keyid.ID, now time.Time) (isRefused bool) {
 // computeRank makes keys equally busy if their numbers of entries are similar.
 func computeRank(entryCount int) int { return bits.Len(uint(entryCount)) }
 
+func (q *Queue) getWaitingLimit() int { return cmp.Or(q.WaitingLimit, MaxWaitingCount) }
+
 func (q *Queue) getCapacity(now time.Time) int {
 	switch {
 	case !q.backlog.isOverload:
-		return MaxWaitingCount
+		return q.getWaitingLimit()
 	case q.getWaitTime(now) < TargetDelay:
 		return max(q.credits/creditsPerWaitingEntry, minWaitingCount)
 	}
@@ -155,23 +160,10 @@ func (q *Queue) AddEntry(e *Entry, now time.Time) {
 			b.peakLength, b.peakTime = length, now
 		}
 		isDrainingLate := time.Duration(length)*(RequestTimeout-peakTolerance) > time.Duration(b.peakLength)*(RequestTimeout-now.Sub(b.peakTime))
-		if length > MaxWaitingCount || b.isOld(now) && (isDrainingLate || q.getWaitTime(now) >= MaxWaitTime) {
+		if length > q.getWaitingLimit() || !q.HasLongTimeout && b.isOld(now) && (isDrainingLate || q.getWaitTime(now) >= MaxWaitTime) {
 			b.detectOverload(now)
 		}
 	})
-}
-
-// AwaitTurn is AddEntry for a caller that blocks. It reports whether the request may start.
-func (q *Queue) AwaitTurn(ctx context.Context, e *Entry, timeout time.Duration) (isAdmitted bool) {
-	decision := make(chan bool, 1)
-	e.ArrivalTime, e.OnDecision = time.Now(), func(isAdmitted bool) { decision <- isAdmitted }
-	q.AddEntry(e, e.ArrivalTime)
-	select {
-	case isAdmitted = <-decision:
-	case <-time.After(timeout):
-	case <-ctx.Done():
-	}
-	return isAdmitted
 }
 
 func (b *backlog) isOld(now time.Time) bool { return now.Sub(b.startTime) >= RequestTimeout }
