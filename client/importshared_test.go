@@ -72,6 +72,17 @@ func TestImportBeyondTheClientsLimitIsRefusedAtOnce(t *testing.T) {
 		firstErr <- err
 	}()
 	<-isAdmitted
+	// 4 further calls may wait. The fifth is refused with all that have not started. At most 2 have, because 4 batches may run.
+	bulkErrs := make(chan error, 5)
+	for range cap(bulkErrs) {
+		go func() {
+			_, err := sdk.ImportKeys(ctx, imports, client.ImportOptions{})
+			bulkErrs <- err
+		}()
+	}
+	for range 3 {
+		requireCode(t, client.CodeOverloaded, <-bulkErrs)
+	}
 	// Only a call that waits for the nodes reaches this timeout.
 	limited, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
@@ -91,6 +102,9 @@ func TestImportBeyondTheClientsLimitIsRefusedAtOnce(t *testing.T) {
 
 	leave()
 	require.ErrorIs(t, <-firstErr, context.Canceled)
+	for range cap(bulkErrs) - 3 {
+		require.Error(t, <-bulkErrs)
+	}
 	for range cap(smallErrs) - 1 {
 		require.ErrorIs(t, <-smallErrs, context.Canceled)
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/server/apiserver"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
 )
 
@@ -36,7 +35,7 @@ func TestSurplusLookupsAreRefusedBeforeTheirTimeout(t *testing.T) {
 	defer lookups.Wait()
 	defer cancel()
 	var refusalCount atomic.Int64
-	for index := range admission.MaxWaitingCount + 300 {
+	for index := range client.MaxWaitingCount + 300 {
 		lookups.Go(func() {
 			if _, err := sdk.FindKey(ctx, client.Ed25519, fmt.Sprint(index)); ctx.Err() == nil && assert.Equal(t, client.CodeOverloaded, client.GetErrorCode(err), err) {
 				refusalCount.Add(1)

@@ -15,9 +15,9 @@ import (
 )
 
 func runLookup(t *testing.T, queue *requestQueue, timeout time.Duration, send func()) {
-	queue.runRequest(t.Context(), keyid.ID{}, timeout, func() (showsLoad bool) {
+	queue.runRequest(t.Context(), keyid.ID{}, timeout, nil, func() error {
 		send()
-		return true
+		return nil
 	})
 }
 
@@ -27,7 +27,7 @@ func TestClientsOfAnOverloadedGroupGetTimelyAnswers(t *testing.T) {
 		const clientCount, timeout, serviceTime = 20, routing.DefaultQuorumTimeout, 5 * time.Millisecond
 		var queues []*requestQueue
 		for range clientCount {
-			queues = append(queues, newRequestQueue(lateReadDuration))
+			queues = append(queues, newRequestQueue(false))
 		}
 		group := make(chan struct{}, 1)
 		var lookups sync.WaitGroup
@@ -60,7 +60,7 @@ func TestClientsOfAnOverloadedGroupGetTimelyAnswers(t *testing.T) {
 		time.Sleep(admission.RequestTimeout)
 		runLookup(t, queues[0], timeout, func() { time.Sleep(time.Second) })
 		start := time.Now()
-		for range maxRunningCount {
+		for range initialRunningCount {
 			lookups.Go(func() { runLookup(t, queues[0], timeout, func() { time.Sleep(serviceTime) }) })
 		}
 		lookups.Wait()
