@@ -56,6 +56,8 @@ So the group is not back at its idle latency after 2 s: the admitted 4,096 keys 
 
 ## Costs and what remains
 
+The first two have [changed since](bug-client-refuses-bursts.md).
+
 - A fifth concurrent call of 1,024 keys on one client and group gets `overloaded`, even if the group could have served it later.
 - Admission ignores a caller's deadline. With deadlines of 1 s, below the wait of a full queue, 16% of the goodput remained; bulk calls with 2 s never finished. Their keys were still stored, and both runs left less than one shard unused.
 - With nodes, agent and generator on the same 4 cores, the agent read 5,400 calls per second up to 6 s late, so it was normal only 5 to 6 s after the generator's end.

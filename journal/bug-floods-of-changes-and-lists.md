@@ -17,7 +17,7 @@ A model found it with `scripts/benchmark/surge.sh`, which offers one group 10 ti
 A change counts as late from 1.65 s, not 0.8 s, because an idle group can need 1 s across regions or beside a lagging member. Its `no_quorum` reduces no credits, since another group may be the cause.
 `GetKey`, `RefreshKey` and creations of several keys have no such queue. Test: `TestClientRefusesTheExcessOfAFloodOfAnyRequest`.
 
-**Cost.** One client no longer has more than 256 sign-ups in flight per group. With 768 it had reached 3,387 per second, and with 256 about 2,100. That run was not repeated.
+**Cost.** One client no longer has more than 256 sign-ups in flight per group. With 768 it had reached 3,387 per second, and with 256 about 2,100. That run was not repeated. The limit also refused bursts, and has [changed since](bug-client-refuses-bursts.md).
 
 ## After the fix
 

@@ -995,3 +995,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change tests: skip those that select their source of VOLEs if the environment selects another" | With `DILMUN_TEST_VOLES` they ran the default source, and reported a pass. | CI runs the same tests: it sets that variable for none of them. |
 | "Change a check: renew the certificates that replace-ca has omitted" | The independent check runs `fleet renew` while the manifest has a former certificate, and requires a new one for every node within 60 s. | It ignored the warning of `replace-ca` beside a stopped group, and counted the correct refusal of `retire-ca` as a violation. It cannot tell a wrong omission from a right one. A second model read it. |
 | "Look for a group's new addresses within the call" | The expected failure `TestFirstCallReachesAGroupWhoseAddressesHaveAllChanged` is a plain test with 6 cases, and a timeout of 30 s. | Fixed. The former code polled only after the timeout, whatever its length. |
+| "Change tests: follow the client's larger limits" | `TestClientRefusesTheExcessOfAFloodOfAnyRequest` and `TestSurplusLookupsAreRefusedBeforeTheirTimeout` send 300 more than the new limit of 3,072. `TestImportBeyondTheClientsLimitIsRefusedAtOnce` first fills the new queue of bulk calls, and keeps its assertions. `TestClientsOfAnOverloadedGroupGetTimelyAnswers` follows a signature. | The former limits [refused bursts](bug-client-refuses-bursts.md). Nobody else has checked it. |
