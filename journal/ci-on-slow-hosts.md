@@ -112,7 +112,7 @@ All were on 3 cores.
 
 | test | runs | result |
 | --- | --- | --- |
-| `TestLargestBatchSucceedsWhole`, without its repetition and with ECDSA | 8 with 2 clusters at once; 8 with 4 clusters and 3 busy loops | All passed; 2 got `overloaded` for the first batch at its deadline. CI gives a cluster about 10 times the CPU time of the second case. |
+| `TestLargestBatchSucceedsWhole`, without its repetition and with ECDSA | 8 with 2 clusters at once; 8 with 4 clusters and 3 busy loops | All passed; 2 got `overloaded` for the first batch at its deadline. CI gives a cluster about 10 times the CPU time of the second case. With the race detector it was inconclusive in its one run, so that run may not reach its later batches. |
 | `TestNodeReopensNoLogWhileACopyOverwritesTheOther` | 94 with 4 or 5 clusters at once, 40 of them with creations during the copy | All passed. Its earlier failure was **not reproduced**. |
 | `TestRefreshWaitsForASlowFifthMember` | 60 seeds | All passed. |
 | `TestSlowGroupRecoversUnderLoad/20-partition` | 18 seeds | 3 failed, by [a bug](bug-slow-group-recovers-late.md). The simulator is deterministic, so only a new commit can change the result of seed 1. |
