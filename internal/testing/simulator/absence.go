@@ -24,6 +24,20 @@ const (
 type sentHeartbeat struct {
 	*member.Heartbeat
 	payload []byte
+	// evidence is what had reached the sender when it built the heartbeat.
+	evidence [seat.Count]presenceEvidence
+}
+
+// presenceEvidence is the newest heartbeat of a seat that a member has dated and admitted, or of which such a peer has told it.
+type presenceEvidence struct {
+	datedAt time.Duration
+	// index is the certified index in that heartbeat.
+	index uint64
+}
+
+// merge raises index only to holderIndex, because no evidence is younger than the first tick that its holder lacks.
+func (e *presenceEvidence) merge(other presenceEvidence, holderIndex uint64) {
+	e.datedAt, e.index = max(e.datedAt, other.datedAt), max(e.index, min(other.index, holderIndex))
 }
 
 func (h sentHeartbeat) hasPayload(payload []byte) bool {
@@ -43,9 +57,9 @@ type absenceAudit struct {
 	// heardAt is when a member last received a message from the seat, and heardSerial the sum of the serials of its orders in the log then.
 	heardAt     [seat.Count]time.Duration
 	heardSerial [seat.Count]uint64
-	// announcedIndexes holds the certified index in the seat's last heartbeat that a member could date and has admitted.
-	// It rises only to the index of that member, whose evidence is no younger than the first tick that it lacks.
-	announcedIndexes [seat.Count]uint64
+	// evidence is indexed by holder and subject. evidenceOwners holds the process that last used each row.
+	evidence       [seat.Count][seat.Count]presenceEvidence
+	evidenceOwners [seat.Count]*process
 	// overdue is set when a seat returns too late.
 	overdue [seat.Count]*overdueReturn
 	// wrongClocks holds the seats that ever ran with a clock error. They may admit a seat, and must expire none.
@@ -103,6 +117,25 @@ func (c *checker) listTimedEntries(first, last uint64) (indexes []uint64) {
 		}
 	}
 	return indexes
+}
+
+// getEvidence returns what a member knows of all seats. One that has lost data starts with nothing.
+func (c *checker) getEvidence(holder *Node) *[seat.Count]presenceEvidence {
+	audit := &c.absences
+	if audit.evidenceOwners[holder.Seat] != holder.process && c.mayLackData(holder.Seat) {
+		audit.evidence[holder.Seat] = [seat.Count]presenceEvidence{}
+	}
+	audit.evidenceOwners[holder.Seat] = holder.process
+	return &audit.evidence[holder.Seat]
+}
+
+// recordEvidence follows a dated heartbeat of an admitted peer. It ignores the heartbeat's own statement, so that an omission there is a violation.
+func (c *checker) recordEvidence(packet *Packet, sent *sentHeartbeat) {
+	evidence, receiverIndex := c.getEvidence(packet.To), packet.To.Member.GetCertifiedAnchor().Index
+	for subject := range seat.Full.Without(packet.From.Seat).All() {
+		evidence[subject].merge(sent.evidence[subject], receiverIndex)
+	}
+	evidence[packet.From.Seat].merge(presenceEvidence{datedAt: c.group.now, index: sent.Certified.Index}, receiverIndex)
 }
 
 func (c *checker) observeSend(from, to seat.Index, payload []byte) {
@@ -174,8 +207,8 @@ func (c *checker) observeDelivery(packet *Packet) {
 		(!link.hasLongSilence || !slices.Contains([]member.State{member.StateExpired, member.StateUnreachable}, packet.To.GetStatus().Seats[from].State)) {
 		link.deliveredAt, link.receiver, link.hasLongSilence = g.now, packet.To.process, false
 		if sent.Presence.EchoBootID != 0 {
-			witnessedIndex := max(audit.announcedIndexes[from], packet.To.Member.GetCertifiedAnchor().Index)
-			link.datedAt, audit.announcedIndexes[from] = g.now, min(sent.Certified.Index, witnessedIndex)
+			link.datedAt = g.now
+			c.recordEvidence(packet, &sent)
 		}
 	}
 	if audit.overdue[from] == nil && link.deliveredAt == g.now {
@@ -187,7 +220,7 @@ func (c *checker) observeDelivery(packet *Packet) {
 	case status.Seats[from].State != member.StateExpired || sent.State == member.StateExpired && isAuthorized:
 		c.checkAdmission(packet, sent.Heartbeat, &status)
 	case sent.State != member.StateExpired && !link.hasLongSilence && status.Roster.Keys[from].IsProvenBy(packet.ProvenKeys):
-		c.checkExpiry(packet, min(sent.Certified.Index, audit.announcedIndexes[from]), status.CertifiedIndex)
+		c.checkExpiry(packet, min(sent.Certified.Index, c.getEvidence(packet.To)[from].index), status.CertifiedIndex)
 	}
 }
 
