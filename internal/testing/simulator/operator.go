@@ -143,6 +143,11 @@ func (r *run) parseSeat(text string) seat.Index {
 // recoverGroup also abandons machines that are only cut off or stopped, and replaces some of them. Each counts as a lost disk; fork.go has no such limit.
 func (r *run) recoverGroup(waiting seat.Index) {
 	plan, err := r.PlanRecovery(fleetstatus.RecoveryOptions{})
+	// The command rightly gives up no later log that it can read. The others must recover without that machine all the same.
+	if later := r.findSilencedLaterSeats(waiting); err != nil && later != 0 {
+		r.CountMark("recovery without a silenced later log")
+		plan, err = r.planRecoveryWithSeats(seat.Full&^later, fleetstatus.RecoveryOptions{})
+	}
 	if err != nil || r.HasRecovery(plan.Order) {
 		return
 	}
@@ -161,6 +166,18 @@ func (r *run) recoverGroup(waiting seat.Index) {
 			r.replaceSeat(index)
 		}
 	}
+}
+
+// findSilencedLaterSeats returns the seats that stay silent after the faults, and have certified more than all that waiting can reach.
+func (r *run) findSilencedLaterSeats(waiting seat.Index) seat.Set {
+	if r.isInjecting {
+		return 0
+	}
+	var lastIndex uint64
+	for index := range (seat.Full &^ r.Blocked[waiting]).All() {
+		lastIndex = max(lastIndex, r.Nodes[index].GetStatus().CertifiedIndex)
+	}
+	return r.Blocked[waiting].Filter(func(i seat.Index) bool { return r.Nodes[i].GetStatus().CertifiedIndex > lastIndex })
 }
 
 func (r *run) issueRecovery(waiting seat.Index, plan *fleetstatus.RecoveryPlan) {

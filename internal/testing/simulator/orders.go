@@ -147,9 +147,14 @@ func (g *Group) DeclareIntact(index seat.Index) {
 
 // PlanRecovery follows the command `fleet recover`.
 func (g *Group) PlanRecovery(options fleetstatus.RecoveryOptions) (*fleetstatus.RecoveryPlan, error) {
+	return g.planRecoveryWithSeats(seat.Full, options)
+}
+
+// planRecoveryWithSeats gets an answer only from the seats in reachable.
+func (g *Group) planRecoveryWithSeats(reachable seat.Set, options fleetstatus.RecoveryOptions) (*fleetstatus.RecoveryPlan, error) {
 	var status fleetstatus.GroupStatus
-	for index, node := range g.Nodes {
-		status.AddMember(g.Topology, roster.GetPublicKey(g.OperatorKey), seat.Index(index), new(node.GetStatus().Recovery))
+	for index := range reachable.All() {
+		status.AddMember(g.Topology, roster.GetPublicKey(g.OperatorKey), index, new(g.Nodes[index].GetStatus().Recovery))
 	}
 	return status.PlanRecovery(options)
 }
