@@ -214,13 +214,16 @@ func (c *checker) observeDelivery(packet *Packet) {
 	if audit.overdue[from] == nil && link.deliveredAt == g.now {
 		return
 	}
+	evidence := c.getEvidence(packet.To)[from]
+	// A peer's evidence also ends the silence of this link.
+	hasRecentEvidence := evidence.datedAt > max(0, g.now-g.Topology.Settings.GetMaxAbsence()+2*absenceTolerance)
 	switch status := packet.To.GetStatus(); {
 	case status.Seats[from].State == member.StateUnreachable && (status.Seats[from].Absence == 0 || sent.ReceiverState == member.StateExpired):
 		// The receiver refuses the sender, but flags it only after its own catch-up, and not if it was cut off itself.
 	case status.Seats[from].State != member.StateExpired || sent.State == member.StateExpired && isAuthorized:
 		c.checkAdmission(packet, sent.Heartbeat, &status)
-	case sent.State != member.StateExpired && !link.hasLongSilence && status.Roster.Keys[from].IsProvenBy(packet.ProvenKeys):
-		c.checkExpiry(packet, min(sent.Certified.Index, c.getEvidence(packet.To)[from].index), status.CertifiedIndex)
+	case sent.State != member.StateExpired && (!link.hasLongSilence || hasRecentEvidence) && status.Roster.Keys[from].IsProvenBy(packet.ProvenKeys):
+		c.checkExpiry(packet, min(sent.Certified.Index, evidence.index), status.CertifiedIndex)
 	}
 }
 
