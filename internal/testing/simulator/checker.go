@@ -31,7 +31,7 @@ type certifiedEntry struct {
 	// shards holds the public data of every shard after the entry.
 	shards          []*keyring.ShardKeys
 	topologyVersion uint64
-	rosterVersion   uint64
+	roster          roster.Roster
 	// certifiedAt is when the first member announced the entry. hasTime is true for a tick or a record.
 	certifiedAt time.Duration
 	hasTime     bool
@@ -212,7 +212,7 @@ func (c *checker) applyEntry(id entryID) {
 		shards[number] = c.state.GetShardKeys(number)
 	}
 	c.history = append(c.history, certifiedEntry{
-		term: id.term, shards: shards, topologyVersion: c.state.GetTopologyVersion(), rosterVersion: c.state.Roster.Version,
+		term: id.term, shards: shards, topologyVersion: c.state.GetTopologyVersion(), roster: c.state.Roster,
 		certifiedAt: c.group.now, hasTime: effects.HasTick || effects.Record != nil,
 	})
 	c.recordSnapshotHash()

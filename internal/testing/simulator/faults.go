@@ -267,11 +267,11 @@ func (r *run) damageShard(target seat.Index) {
 	}
 }
 
-// advanceCheckpoint names no roster that fewer than 4 members have applied, because `fleet checkpoint` waits for their signed snapshots.
+// advanceCheckpoint names the last roster that 4 members have applied, because `fleet checkpoint` waits for their signed snapshots.
 func (r *run) advanceCheckpoint(target seat.Index) {
 	r.UpdateTopology(func(next *topology.Topology) {
-		if c := r.checker; c.history[c.getSavedIndex()].rosterVersion == c.state.Roster.Version {
-			next.Groups[0].Checkpoint = c.state.Roster
+		if saved := r.checker.history[r.checker.getSavedIndex()].roster; saved.Version > next.Groups[0].Checkpoint.Version {
+			next.Groups[0].Checkpoint = saved
 		}
 	})
 	r.PushTopology(seat.NewSet(target))
