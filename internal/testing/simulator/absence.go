@@ -65,6 +65,8 @@ type absenceAudit struct {
 	// wrongClocks holds the seats that ever ran with a clock error. They may admit a seat, and must expire none.
 	wrongClocks seat.Set
 	activities  [seat.Count]activity
+	// longestLags holds the longest true time for which the log has counted each seat as behind.
+	longestLags [seat.Count]time.Duration
 	// links is indexed by sender and receiver.
 	links [seat.Count][seat.Count]linkAudit
 }
@@ -282,6 +284,16 @@ func (c *checker) checkExpiry(packet *Packet, heldIndex, receiverIndex uint64) {
 	}
 	if c.isLagWithinLimit(missed) {
 		c.reportViolation("P4: seat %d shows seat %d as expired, which lacks no old entry after %d", packet.To.Seat, from, heldIndex)
+	}
+}
+
+// checkReadmissionAlerts requires a long absence for each member_readmitted, which IsConverged ignores.
+func (c *checker) checkReadmissionAlerts() {
+	for index, member := range c.state.Seats {
+		lag := c.absences.longestLags[index]
+		if member.UnorderedReturnMS != 0 && c.absences.wrongClocks == 0 && lag < c.group.Topology.Settings.GetMaxAbsence()-absenceTolerance {
+			c.reportViolation("P4: the log reports a return of seat %d after the maximum absence, and it was behind for only %s", index, lag)
+		}
 	}
 }
 

@@ -233,6 +233,9 @@ func (c *checker) applyEntry(id entryID) {
 	countMark("entry of an earlier leader overwritten", hasOtherProposal && id.term != c.history[id.index-1].term)
 	countMark("rejoin certified", effects.Rejoined != 0)
 	for i, after := range c.state.Seats {
+		if behindIndex := before[i].BehindIndex; behindIndex != 0 {
+			c.absences.longestLags[i] = max(c.absences.longestLags[i], c.group.now-c.history[behindIndex].certifiedAt)
+		}
 		countMark("member key rotated", after.KeySetAtMS > before[i].KeySetAtMS && len(after.RetiredKeys) > len(before[i].RetiredKeys))
 		countMark("seat expired", after.IsExpired && !before[i].IsExpired)
 		countMark("seat frozen", after.IsFenced && !before[i].IsFenced)

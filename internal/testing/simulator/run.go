@@ -129,6 +129,7 @@ func RunSeed(t *testing.T, seed uint64) *Group {
 		return r.now >= r.faultsEndAt && r.getDegradedSeats() == 0 && r.IsConverged()
 	})
 	r.WaitForConvergence(0)
+	r.checker.checkReadmissionAlerts()
 	r.SignWithAllKeys()
 	r.repeatCreation()
 	if len(r.AcknowledgedKeys) > 0 {
