@@ -32,11 +32,15 @@ func RunThiefSeed(test *testing.T, seed uint64) *Group {
 	return runThiefSeed(test, seed, func(*thief) {})
 }
 
-// runThiefSeed calls addTasks when the theft has begun.
-func runThiefSeed(test *testing.T, seed uint64, addTasks func(*thief)) *Group {
-	r := &run{Group: NewGroup(test, Options{Seed: seed, Settings: topology.Settings{
+func newThiefRun(test *testing.T, seed uint64) *run {
+	return &run{Group: NewGroup(test, Options{Seed: seed, Settings: topology.Settings{
 		RefreshIntervalMS: thiefRefreshInterval.Milliseconds(), MaxAbsenceMS: 10 * thiefRefreshInterval.Milliseconds(), ShardSize: thiefShardSize,
 	}}), isInjecting: true}
+}
+
+// runThiefSeed calls addTasks when the theft has begun.
+func runThiefSeed(test *testing.T, seed uint64, addTasks func(*thief)) *Group {
+	r := newThiefRun(test, seed)
 	defer func() {
 		if cause := recover(); cause != nil {
 			r.Failf("panic: %v\n%s", cause, debug.Stack())

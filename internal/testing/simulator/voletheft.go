@@ -4,6 +4,7 @@ import (
 	"crypto/ecdh"
 	"reflect"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
@@ -43,6 +44,29 @@ func (t *thief) startECDSA() {
 		return true
 	}
 	t.repeatWhileInjecting(8*time.Second, func() { t.sendRequest(seat.Full, t.NewSignRequest(t.ecdsaKey)) })
+}
+
+// RunSetupTheft has 4 members sign with ECDSA, which needs OT setups, and copies 3 of them before or after the key's next refresh.
+func RunSetupTheft(test *testing.T, seed uint64, isAfterRefresh bool) *Group {
+	t := newThief(newThiefRun(test, seed))
+	// Only this function sends requests.
+	t.isInjecting = false
+	for _, node := range t.Nodes {
+		node.Start()
+	}
+	t.WaitForConvergence(convergenceTimeout)
+	t.IsolateSeats(seat.Full.Filter(func(i seat.Index) bool { return i >= seat.Threshold }))
+	t.AdvanceTime(settlingTime / 3)
+	t.startECDSA()
+	t.Nodes[0].RequireSignature(t.ecdsaKey)
+	if isAfterRefresh {
+		t.Nodes[0].RefreshKey(t.ecdsaKey)
+	}
+	for _, node := range t.Nodes[:maxExposedCount] {
+		t.copyMember(node)
+	}
+	t.requireKeysAreSecret()
+	return t.Group
 }
 
 func (t *thief) observeECDSA(sender *Node, receiver seat.Index, message *wire.Message) {
