@@ -62,7 +62,7 @@ func openStores(disk *memfs.FS) (*grouplog.Store, *chunkstore.Store, error) {
 	return store, chunkstore.New(disk, chunkDirectory), err
 }
 
-func createDisk(t *testing.T) *memfs.FS {
+func createDisk(t testing.TB) *memfs.FS {
 	disk := memfs.New(1)
 	require.NoError(t, disk.MakeDirectory("/shards"))
 	store, chunks, err := openStores(disk)
@@ -99,7 +99,7 @@ func openFixture(disk *memfs.FS) (*fixture, error) {
 	return f, store.Sync()
 }
 
-func newFixture(t *testing.T, disk *memfs.FS) *fixture {
+func newFixture(t testing.TB, disk *memfs.FS) *fixture {
 	f, err := openFixture(disk)
 	require.NoError(t, err)
 	return f

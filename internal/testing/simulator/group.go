@@ -123,6 +123,12 @@ func StartGroup(t *testing.T, options Options) *Group {
 	return g
 }
 
+// SetTest lets the group outlive the test that created it, which a fuzz target needs. It seeds crypto/rand anew.
+func (g *Group) SetTest(t *testing.T) {
+	g.t = t
+	cryptotest.SetGlobalRandom(t, g.Random.Uint64())
+}
+
 func (g *Group) generateKey() ed25519.PrivateKey {
 	_, key, err := ed25519.GenerateKey(nil)
 	g.requireNoError(err)

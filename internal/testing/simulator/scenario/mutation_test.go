@@ -2,8 +2,6 @@ package scenario
 
 import (
 	"maps"
-	"math"
-	"math/bits"
 	"reflect"
 	"slices"
 	"strings"
@@ -12,11 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -139,26 +134,4 @@ func TestEveryMutatedFieldWithoutAMemberKeyWritesNothing(t *testing.T) {
 	})
 	requireEveryKind(t, kinds)
 	c.requireRecovery()
-}
-
-// FuzzReceive precedes the first message of each kind in kindMask with a copy in
-// which one field is mutated, or with rawPayload if it is not empty.
-func FuzzReceive(f *testing.F) {
-	f.Add(uint64(math.MaxUint64), uint16(40), []byte{})
-	f.Add(uint64(0x5555555555555555), uint16(77), []byte{})
-	f.Add(uint64(math.MaxUint64), uint16(0), codec.Marshal(member.Message{Format: member.WireFormat, Log: &grouplog.Message{Vote: &grouplog.Vote{}}}))
-	f.Fuzz(func(t *testing.T, kindMask uint64, mutationIndex uint16, rawPayload []byte) {
-		c := startCluster(t, onDemandSettings)
-		c.runWithFirstPackets(func(_ string, p simulator.Packet) {
-			payload := rawPayload
-			if mutations := codectest.ListMutations(p.Payload); len(payload) == 0 {
-				payload = mutations[int(mutationIndex)%len(mutations)].Data
-			}
-			if kindMask = bits.RotateLeft64(kindMask, 1); kindMask&1 != 0 {
-				c.deliverPayload(p, payload)
-			}
-		})
-		c.requireRecovery()
-		require.Len(t, c.Nodes[0].CreateKeys(keyid.BIP340, 1), 1)
-	})
 }
