@@ -236,6 +236,10 @@ func (c *checker) applyEntry(id entryID) {
 		if behindIndex := before[i].BehindIndex; behindIndex != 0 {
 			c.absences.longestLags[i] = max(c.absences.longestLags[i], c.group.now-c.history[behindIndex].certifiedAt)
 		}
+		// Only a new machine certainly has no shard files that need the retained records.
+		if effects.Rejoined.Has(seat.Index(i)) && !before[i].IsVacant && after.SettledIndex > max(before[i].SettledIndex, c.settledIndexes[i]) {
+			c.reportViolation("P5: the rejoin of seat %d releases the records through index %d, and it has acknowledged only %d", i, after.SettledIndex, c.settledIndexes[i])
+		}
 		countMark("member key rotated", after.KeySetAtMS > before[i].KeySetAtMS && len(after.RetiredKeys) > len(before[i].RetiredKeys))
 		countMark("seat expired", after.IsExpired && !before[i].IsExpired)
 		countMark("seat frozen", after.IsFenced && !before[i].IsFenced)
