@@ -69,7 +69,9 @@ func TestFourMembersSwitchEpochsTogetherBesideThreeLossyOnes(t *testing.T) {
 			lossy := getSeats(c.listFollowers()[:3]...)
 			c.loseSegments(lossy, lossRate)
 			c.AdvanceTime(3 * time.Second)
+			startTime := c.GetTime()
 			c.requireJointSwitches(seat.Full&^lossy, time.Minute)
+			require.LessOrEqual(t, c.GetTime()-startTime, time.Minute, "the time for 3 refreshes")
 			c.requireRecovery()
 		})
 	}
