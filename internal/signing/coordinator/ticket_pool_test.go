@@ -99,6 +99,17 @@ func TestSpareTicketsLeaveTheStockToSessions(t *testing.T) {
 	require.NotZero(t, *offerCount)
 	require.LessOrEqual(t, *offerCount, 2*256+32)
 	require.LessOrEqual(t, other.RequireSignature(keyid.ECDSA).Latency, signingtest.ECDSALatency)
+
+	// No session waits, even directly after all 4 signers have issued every ticket that they allow.
+	for range 5 {
+		for signer := range signingtest.FirstSigners.All() {
+			for range 100 {
+				require.True(t, sendTicketRequest(c, signer, signingtest.FirstSigners))
+			}
+		}
+		require.LessOrEqual(t, other.RequireSignature(keyid.ECDSA).Latency, signingtest.ECDSALatency)
+		g.AdvanceTime(100 * time.Millisecond)
+	}
 }
 
 func TestSpareTicketsStayWithinTheRateLimitOfTheCredential(t *testing.T) {
