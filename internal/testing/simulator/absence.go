@@ -79,7 +79,7 @@ type activity struct {
 	topology  *topology.Signed
 	// currentSince is the end of the seat's last stop, pause or lag, or the time of the last order.
 	currentSince time.Duration
-	// hasLongStop is true from a stop of about the limit until the seat is no longer away.
+	// hasLongStop is true from a stop or a lag of about the limit until the seat is no longer away.
 	hasLongStop bool
 	// awaitsOrder is true after a stop that is clearly beyond the limit, while the orders for the seat have awaitedSerial.
 	awaitsOrder   bool
@@ -162,7 +162,9 @@ func (c *checker) checkOwnAbsence(index seat.Index, heartbeat *member.Heartbeat)
 		g.CountMark("stop beyond the maximum absence")
 		own.awaitsOrder, own.awaitedSerial = true, c.getOrderSerial(index)
 	}
-	own.hasLongStop = own.hasLongStop && isAway(index, heartbeat) || stopTime > settings.GetMaxAbsence()-tolerance
+	// A page that waited during a pause can end a lag after the limit, which readmits nobody.
+	hasLateCatchUp := own.heartbeat != nil && isAway(index, heartbeat) && !c.isLagWithinLimit(c.listTimedEntries(own.heartbeat.Certified.Index+1, heartbeat.Certified.Index))
+	own.hasLongStop = own.hasLongStop && isAway(index, heartbeat) || stopTime > settings.GetMaxAbsence()-tolerance || hasLateCatchUp
 	if own.sentAt, own.heartbeat = g.now, heartbeat; own.topology != g.Topology && g.Nodes[index].topology.IsEqual(g.Topology) {
 		own.topology = g.Topology
 	}
