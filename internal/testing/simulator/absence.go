@@ -24,6 +24,7 @@ const (
 type sentHeartbeat struct {
 	*member.Heartbeat
 	payload []byte
+	sentAt  time.Duration
 	// evidence is what had reached the sender when it built the heartbeat.
 	evidence [seat.Count]presenceEvidence
 }
@@ -88,7 +89,7 @@ type activity struct {
 
 type linkAudit struct {
 	deliveredAt time.Duration
-	// datedAt is the last deliveredAt of a heartbeat with an echo. One without may be of any age, so it ends no silence.
+	// datedAt is when the last delivered heartbeat with an echo was sent. One without may be of any age, so it ends no silence.
 	datedAt time.Duration
 	// receiver is the process that admitted the sender at deliveredAt.
 	receiver *process
@@ -137,7 +138,7 @@ func (c *checker) recordEvidence(packet *Packet, sent *sentHeartbeat) {
 	for subject := range seat.Full.Without(packet.From.Seat).All() {
 		evidence[subject].merge(sent.evidence[subject], receiverIndex)
 	}
-	evidence[packet.From.Seat].merge(presenceEvidence{datedAt: c.group.now, index: sent.Certified.Index}, receiverIndex)
+	evidence[packet.From.Seat].merge(presenceEvidence{datedAt: sent.sentAt, index: sent.Certified.Index}, receiverIndex)
 }
 
 func (c *checker) observeSend(from, to seat.Index, payload []byte) {
@@ -211,7 +212,7 @@ func (c *checker) observeDelivery(packet *Packet) {
 		(!link.hasLongSilence || !slices.Contains([]member.State{member.StateExpired, member.StateUnreachable}, packet.To.GetStatus().Seats[from].State)) {
 		link.deliveredAt, link.receiver, link.hasLongSilence = g.now, packet.To.process, false
 		if sent.Presence.EchoBootID != 0 {
-			link.datedAt = g.now
+			link.datedAt = sent.sentAt
 			c.recordEvidence(packet, &sent)
 		}
 	}

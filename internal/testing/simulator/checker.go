@@ -124,7 +124,7 @@ func (c *checker) observeMessage(sender *Node, payload []byte) {
 	}
 	c.observeOffer(sender.Seat, &message)
 	if message.Heartbeat != nil {
-		c.absences.decoded = sentHeartbeat{Heartbeat: message.Heartbeat, payload: payload, evidence: *c.getEvidence(sender)}
+		c.absences.decoded = sentHeartbeat{Heartbeat: message.Heartbeat, payload: payload, sentAt: c.group.now, evidence: *c.getEvidence(sender)}
 	}
 	switch {
 	case message.Log != nil && message.Log.Raft != nil:
