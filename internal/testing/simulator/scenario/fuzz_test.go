@@ -69,6 +69,8 @@ func (s *sharedCluster) getPacket(t *testing.T) *pendingPacket {
 	}
 	if s.packet == nil {
 		s.cluster = startCluster(t, onDemandSettings)
+		// A member's message with a higher term deposes the leader.
+		s.awaitsLeader = true
 		// The last run ends with the process.
 		s.resume, _ = iter.Pull(func(yield func(*pendingPacket) bool) {
 			s.visitPendingPackets(func(p *pendingPacket) { yield(p) })

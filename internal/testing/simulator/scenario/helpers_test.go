@@ -52,6 +52,8 @@ type cluster struct {
 	t *testing.T
 	// keyID is the Ed25519 key.
 	keyID keyid.ID
+	// awaitsLeader makes GetLeader wait for the end of an election.
+	awaitsLeader bool
 }
 
 func newCluster(t *testing.T, settings topology.Settings) *cluster {
@@ -72,6 +74,14 @@ func (c *cluster) startWithKeys() {
 	c.keyID = c.Nodes[0].CreateKeys(keyid.Ed25519, 1)[0].ID
 	c.Nodes[0].CreateKeys(keyid.BIP340, 1)
 	c.WaitForConvergence(recoveryTimeout)
+}
+
+// GetLeader returns nil if no node leads, unless awaitsLeader is set.
+func (c *cluster) GetLeader() *simulator.Node {
+	if c.awaitsLeader {
+		c.WaitUntil(supervisionTimeout, "a leader", func() bool { return c.Group.GetLeader() != nil })
+	}
+	return c.Group.GetLeader()
 }
 
 // listFollowers returns the 6 nodes other than the leader.
