@@ -19,6 +19,9 @@ const (
 	topologyFileName = ".last-topology"
 )
 
+// numberWidth is the size of each number in logIndexFileName. storeNumbers leaves the bytes after both as they are, so they do not count.
+const numberWidth = 20
+
 // cursor is the end of the recorded changes. It is stored after the sync of their lines, so a
 // process that restarts records the changes that a crash lost, and repeats few others.
 type cursor struct {
@@ -34,7 +37,7 @@ func loadCursor(directory string, initial *topology.Topology) (c cursor, isStore
 	}
 	// A missing number is 0, which at worst repeats lines.
 	data, _ = os.ReadFile(filepath.Join(directory, logIndexFileName))
-	_, _ = fmt.Sscan(string(data), &c.logIndex, &c.sequence)
+	_, _ = fmt.Sscan(string(data[:min(len(data), 2*numberWidth+1)]), &c.logIndex, &c.sequence)
 	return c, true
 }
 
@@ -60,7 +63,7 @@ func (l *Log) storeCursor(next cursor) error {
 
 // storeNumbers overwrites numbers of fixed width, which takes one sync and never leaves the file empty.
 func (l *Log) storeNumbers(next cursor) error {
-	path, data := filepath.Join(l.directory, logIndexFileName), fmt.Appendf(nil, "%20d %20d", next.logIndex, next.sequence)
+	path, data := filepath.Join(l.directory, logIndexFileName), fmt.Appendf(nil, "%*d %*d", numberWidth, next.logIndex, numberWidth, next.sequence)
 	file, err := l.fileSystem.OpenFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return vfs.ReplaceFile(l.fileSystem, path, data)

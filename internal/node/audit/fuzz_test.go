@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +23,8 @@ func FuzzLoadCursor(f *testing.F) {
 		f.Add(data, "4 7")
 	}
 	f.Add([]byte(`{"cluster_id":"test"}`), "")
+	// The digit after the overwritten bytes must not extend the sequence.
+	f.Add([]byte{}, strings.Repeat("x", 41)+"4")
 	f.Fuzz(func(t *testing.T, topologyText []byte, numbers string) {
 		config := newConfig(t.TempDir())
 		config.Topology = running
