@@ -212,7 +212,7 @@ func (c *checker) observeDelivery(packet *Packet) {
 		(!link.hasLongSilence || !slices.Contains([]member.State{member.StateExpired, member.StateUnreachable}, packet.To.GetStatus().Seats[from].State)) {
 		link.deliveredAt, link.receiver, link.hasLongSilence = g.now, packet.To.process, false
 		if sent.Presence.EchoBootID != 0 {
-			link.datedAt = sent.sentAt
+			link.datedAt = max(link.datedAt, sent.sentAt)
 			c.recordEvidence(packet, &sent)
 		}
 	}

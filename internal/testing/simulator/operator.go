@@ -144,7 +144,7 @@ func (r *run) parseSeat(text string) seat.Index {
 func (r *run) recoverGroup(waiting seat.Index) {
 	plan, err := r.PlanRecovery(fleetstatus.RecoveryOptions{})
 	// The command rightly gives up no later log that it can read. The others must recover without that machine all the same.
-	if later := r.findSilencedLaterSeats(waiting); err != nil && later != 0 {
+	if later := r.findSilencedLaterSeats(waiting); later != 0 && err != nil && strings.Contains(err.Error(), "show a later state") {
 		r.CountMark("recovery without a silenced later log")
 		plan, err = r.planRecoveryWithSeats(seat.Full&^later, fleetstatus.RecoveryOptions{})
 	}
