@@ -129,6 +129,19 @@ Each target ran for 5 minutes with one worker and the portable build, on commits
 | ECDSA payloads | `signing/signer/volepool` | `FuzzECDSAPayloads` | 1,052 |
 | Control messages on a live member | `testing/simulator/scenario` | `FuzzReceive` | 9 |
 
-The last five targets start a group for each input. The very last made 9 executions, so control messages rest on the two tests that mutate every field.
-Not fuzzed: the session file, the audit cursor and the snapshot pointer, each of which is one call of the JSON or CBOR library on a file that the product has written.
+The last five targets started a group for each input.
 The older targets of the keystore, the shard files, the log store and the transport's frames got only 30 s of CPU each, with 125,000 to 218,000 executions and no failure.
+
+### Since 82e9f125
+
+These ran with 1 or 2 workers on shared cores. Pass `-fuzzminimizetime 10x`, or most of a short run goes to minimizing.
+
+| input | package | target | time | executions | result |
+| --- | --- | --- | --- | --- | --- |
+| Session file | `cmd/dilmun` | `FuzzLoadSessionFile` | 105 s | 16,288 | No failure |
+| Audit cursor | `node/audit` | `FuzzLoadCursor` | 60 s after the fix | 20,495 | [One bug](bug-audit-cursor-reads-trailing-bytes.md) |
+| Snapshot pointer | `control/snapshot` | `FuzzReadPointer` | 110 s | over 76,000 | No failure |
+| Control messages on a live member | `testing/simulator/scenario` | `FuzzReceive` | 150 s | 41,637 | No failure |
+
+With `-fuzz`, the inputs of `FuzzReceive` share one run of every protocol, which pauses for 200 inputs before the first message of each kind. A failure may therefore not replay from its last input.
+Without `-fuzz`, each input still has its own group. A first run failed after 57 s, because the script found no leader. It now waits up to a minute for one.

@@ -258,7 +258,30 @@ Of those that passed, 1,769 gave `fleet recover` and 110 restored the key of a l
 | seeds | cause | state |
 | --- | --- | --- |
 | 7403572, 7403917 | After a rejoin, the retained log made an old shard file current while its repair ran. The repair then replaced the update key, and a refresh was sealed to the previous one. | Product; [fixed](bug-late-repair.md). |
-| 7401401, 7402407, 7402566, 7404456 | A member lacked an entry beyond the limit, and expired. A restored peer still admitted it, and heard of its catch-up within 8 ms before the check. The refusing peer had no such evidence yet. | The check is wrong: it leaves the evidence no time to travel. Not changed. |
-| 7401020, 7402741 | One of the 4 members that must recover alone had rebooted, and a silenced member had certified one more entry. The simulated operator still reads that member, so `fleet recover` refused to give up its state. | The test is wrong: the runbook documents that refusal. Not changed. |
+| 7401401, 7402407, 7402566, 7404456 | A member lacked an entry beyond the limit, and expired. A restored peer still admitted it, and heard of its catch-up within 8 ms before the check. The refusing peer had no such evidence yet. | The check is wrong: it leaves the evidence no time to travel. [Corrected](#corrected-checks). |
+| 7401020, 7402741 | One of the 4 members that must recover alone had rebooted, and a silenced member had certified one more entry. The simulated operator still reads that member, so `fleet recover` refused to give up its state. | The test is wrong: the runbook documents that refusal. [Corrected](#corrected-checks). |
 
 The last two rows explain about one failure in 800 fresh seeds.
+
+### Corrected checks
+
+The 6 seeds above replay on 82e9f125, and pass there with the corrected checks. So does seed 8201295, which was listed as a possible early expiry.
+**The product was right in it.** Its member had lacked an entry for 5.67 s, with a limit of 5.36 s. One peer had just caught up itself, dated that entry late, and admitted the member 0.8 ms before the check.
+
+| error | correction |
+| --- | --- |
+| Evidence counted everywhere as soon as one peer had it. | The checker follows it from member to member, with each dated heartbeat. It ignores what the heartbeat itself states, so an omission still fails. A fixed allowance was rejected: it is too long on a working link, and too short on a cut one. |
+| The operator gave up when `fleet recover` refused to abandon a later log. | After that refusal, and only if a silenced member truly has a later index, the operator no longer reaches that member. The other 4 must recover within the same 15 s. |
+| Seed 9104838: a paused member applied pages that had waited for it, 2 s after its limit, and still showed itself as expired. | A catch-up from an entry that is older than the limit ends no expiry. |
+| Seed 9105734: a heartbeat arrived 2.8 s after its sender was killed, and counted as a presence at that time. | It counts from its sending. |
+
+The last two are among these seeds, which had never run. Both also failed with the former checks. No seed showed a fault of the product.
+
+| seeds | code | failed |
+| --- | --- | --- |
+| 9,100,001 to 9,100,200 | c9a7c6ae | none |
+| 461 with a short maximum absence, from 9,104,001 | the first two corrections | 9104838, 9105734 |
+| 422 from 9,100,209, and 9,103,001 to 9,103,200 | all four | none |
+
+**Planted bugs.** `settle-at-rejoin` showed only if a compaction followed the rejoin, which 200 seeds missed. The checker now compares what each rejoin releases with what its member has acknowledged, and seed 1 catches it.
+`keep-ot-setup` needed a thief, ECDSA, too few helpers and a copy after a refresh, first in seed 188. `TestCopyAfterARefreshHoldsNoEarlierOTSetup` scripts that in 1 s, with a copy before the refresh as its control.

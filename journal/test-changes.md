@@ -996,3 +996,12 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change a check: renew the certificates that replace-ca has omitted" | The independent check runs `fleet renew` while the manifest has a former certificate, and requires a new one for every node within 60 s. | It ignored the warning of `replace-ca` beside a stopped group, and counted the correct refusal of `retire-ca` as a violation. It cannot tell a wrong omission from a right one. A second model read it. |
 | "Look for a group's new addresses within the call" | The expected failure `TestFirstCallReachesAGroupWhoseAddressesHaveAllChanged` is a plain test with 6 cases, and a timeout of 30 s. | Fixed. The former code polled only after the timeout, whatever its length. |
 | "Change tests: follow the client's larger limits" | `TestClientRefusesTheExcessOfAFloodOfAnyRequest` and `TestSurplusLookupsAreRefusedBeforeTheirTimeout` send 300 more than the new limit of 3,072. `TestImportBeyondTheClientsLimitIsRefusedAtOnce` first fills the new queue of bulk calls, and keeps its assertions. `TestClientsOfAnOverloadedGroupGetTimelyAnswers` follows a signature. | The former limits [refused bursts](bug-client-refuses-bursts.md). Nobody else has checked it. |
+| "Change a test: count evidence of a presence only once it has reached the receiver", "… let a catch-up after the limit end no expiry of the member itself", "… date a late heartbeat by its sending" | [Three errors](simulator.md#corrected-checks) of the check of false expiries. | More lenient in these cases, in which the check contradicted the rule of admission. The 3 planted bugs of P4's expiry are still caught. A second model checked them, and its two conditions are met. |
+| "Change a test: recover without a silenced member that has a later log" | After `fleet recover` has refused to give up that log, the simulated operator no longer reaches its machine. | The same assertions and deadline. A second model noted that any refusal had that effect; now only this one has. |
+| "Change a test: let a peer's evidence end the silence of a link" | A link without a dated heartbeat excuses an expiry only if no peer has passed on evidence either. | Stricter than 865c5bb7. What that commit, 1d2b3571 and efef3b63 still exempt is evidence that the receiver cannot have. |
+| "Change a test: move the simulated checkpoint to the last saved roster" | The fault names the last roster that 4 members have applied, instead of none. | Stricter than 81e7716a. Only a roster that `fleet checkpoint` refuses stays excluded; see `TestFourSignedSnapshotsPermitACheckpoint`. |
+| 4c25e6df | Not restored: its first form blames a correct repair. | In 200 seeds it postponed at most 3 of 693 healings, by one poll each. Convergence still requires that every hold ends. |
+| "Change a test: require a long absence for each alert of a return" | Each seed requires that a member with `member_readmitted` was behind for the limit, in true time, unless a clock was wrong. | Stricter. Since convergence ignores that alert, a false one would have passed. |
+| "Change a test: require 3 refreshes in a minute beside lossy members again" | The bound from before 9bbf4e71. | **Restored.** In 12 runs a minute had 9 to 14 refreshes. |
+| "Change a test: sign while a client takes every spare ticket" | `TestSpareTicketsLeaveTheStockToSessions` also requires undelayed sessions directly after all 4 signers have reached their limit. | Stricter on sessions. "No spare ticket without the helpers" is not restored, because the product [issues them on purpose](region-target.md#causes). |
+| "Change a planted bug: …" (two commits) | `settle-at-rejoin` is back in the search of seeds, and `keep-ot-setup` has a scripted theft. | [Both are caught at once](simulator.md#corrected-checks). The scenario of the first and the seeds with a thief remain. |
