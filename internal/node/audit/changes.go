@@ -29,6 +29,8 @@ type batch struct {
 	queuedAt time.Time
 	// isOverflow is true for the line that stands for the dropped ones after it.
 	isOverflow bool
+	// isRestored is true if an earlier process has stored the batch, and may have appended it.
+	isRestored bool
 }
 
 func (l *Log) getCursor() cursor {
@@ -163,8 +165,11 @@ func (l *Log) flushChanges() {
 func (l *Log) syncBatches(destination *series, batches []*batch, isIncluded func(*batch) bool) error {
 	defer func() { l.buffer = l.buffer[:0] }()
 	batches = selectBatchesAfter(batches, destination.syncedSequence)
+	if destination.rewritten == nil && len(batches) > 0 {
+		destination.rewriteBatches(slices.DeleteFunc(slices.Clone(batches), func(b *batch) bool { return !b.isRestored || !isIncluded(b) }))
+	}
 	for i, next := range batches {
-		if isIncluded(next) {
+		if isIncluded(next) && !destination.rewritten[next] {
 			l.buffer = append(l.buffer, next.Lines...)
 		}
 		if len(l.buffer) < maxWriteSize && i < len(batches)-1 {
@@ -178,6 +183,7 @@ func (l *Log) syncBatches(destination *series, batches []*batch, isIncluded func
 		l.buffer = l.buffer[:0]
 		destination.syncedSequence = next.Sequence
 	}
+	clear(destination.rewritten)
 	return nil
 }
 

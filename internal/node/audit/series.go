@@ -54,6 +54,8 @@ type series struct {
 	hasRotated bool
 	// syncedSequence is the Sequence of the last batch that this process has synced to the series.
 	syncedSequence uint64
+	// rewritten holds the restored batches that the files had already. It is nil until the first batch is flushed.
+	rewritten map[*batch]bool
 }
 
 func (s *series) getPath() string { return filepath.Join(s.directory, s.name+fileExtension) }

@@ -66,6 +66,7 @@ func (l *Log) restoreBatches(stored []*batch) {
 		if next := new(topology.Topology); json.Unmarshal(restored.Topology, next) == nil {
 			l.cursor.topology = next
 		}
+		restored.isRestored = true
 		l.enqueueBatch(restored)
 		l.scheduleFlush()
 	}
