@@ -42,7 +42,7 @@ type object struct {
 	LogIndex  uint64         `json:"log_index,omitzero"`
 	RequestID string         `json:"request_id,omitzero"`
 	Fields    jsontext.Value `json:",embed"`
-	// Nodes are the signers that gave this outcome.
+	// Nodes are the signers that gave this outcome, or after a fork the members that have recorded this change.
 	Nodes []int `json:"nodes,omitzero"`
 
 	identity identity
@@ -60,6 +60,7 @@ type query struct {
 	signatures map[identity]*object
 	// changes holds all that were read, because a member that was down records them much later than its peers.
 	changes map[identity]struct{}
+	forks   *forkDetector
 
 	gapMutex sync.Mutex
 	gaps     map[string]bool
@@ -78,13 +79,19 @@ func Run(ctx context.Context, directories []string, options Options, output io.W
 	}
 	var segments []*series
 	orders := newOrderHistory(q)
+	q.forks = newForkDetector(q)
 	for _, s := range all {
-		split, err := s.splitSegments(ctx, func(text []byte) { orders.addLine(s.directory, text) })
+		q.forks.startSeries()
+		split, err := s.splitSegments(ctx, func(text []byte) {
+			orders.addLine(s.directory, text)
+			q.forks.addLine(text)
+		})
 		if err != nil {
 			return err
 		}
 		segments = append(segments, split...)
 	}
+	q.forks.findForks()
 	tasks, ctx := errgroup.WithContext(ctx)
 	for _, s := range segments {
 		tasks.Go(func() error { return s.readFiles(ctx, q) })
@@ -149,7 +156,7 @@ func (q *query) addLine(l *line) {
 		q.pending = append(q.pending, joined)
 	}
 	if l.Event != eventSign {
-		q.changes[id] = struct{}{}
+		q.changes[id], joined.Nodes = struct{}{}, q.forks.listRecorders(id)
 		return
 	}
 	q.signatures[id] = joined
