@@ -348,7 +348,7 @@ func (s *boltStore) Commit(writes []Write) error {
 	s.commitError = s.runTransaction(true, func(bucket *bbolt.Bucket) error {
 		checksumTotal := bucket.Sequence()
 		for _, write := range writes {
-			change, err := applyWrite(bucket, write)
+			change, err := s.applyWrite(bucket, write)
 			if err != nil {
 				return err
 			}
@@ -361,12 +361,13 @@ func (s *boltStore) Commit(writes []Write) error {
 }
 
 // applyWrite returns the change of the checksum total, modulo 2^64.
-func applyWrite(bucket *bbolt.Bucket, write Write) (change uint64, err error) {
+func (s *boltStore) applyWrite(bucket *bbolt.Bucket, write Write) (change uint64, err error) {
 	if write.DeleteEnd != nil {
 		cursor := bucket.Cursor()
 		// Cursor.Next skips an entry after Delete, so each iteration seeks.
 		for key, stored := cursor.Seek(write.Key); isBeforeEnd(key, write.DeleteEnd); key, stored = cursor.Seek(key) {
 			change -= getStoredChecksum(stored)
+			s.recordRead(bucket, len(stored))
 			if err := cursor.Delete(); err != nil {
 				return 0, err
 			}

@@ -68,3 +68,22 @@ func TestReadsLeaveOnlyAPartOfTheFileResident(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestRangeDeletionsLeaveOnlyAPartOfTheFileResident(t *testing.T) {
+	const valueCount, valueSize, stepCount, maxResidentKiB = 3072, 32 << 10, 128, 48 << 10
+	path := filepath.Join(t.TempDir(), "log.db")
+	store, err := kv.OpenBolt(path)
+	require.NoError(t, err)
+	defer store.Close()
+	var writes []kv.Write
+	for i := range valueCount {
+		writes = append(writes, kv.Write{Key: makeKey(i), Value: make([]byte, valueSize)})
+	}
+	require.NoError(t, store.Commit(writes))
+	// A member compacts its log in steps too.
+	for end := stepCount; end <= valueCount; end += stepCount {
+		require.NoError(t, store.Commit([]kv.Write{{Key: makeKey(0), DeleteEnd: makeKey(end)}}))
+		require.LessOrEqual(t, sumMapsKiB(t, "Rss", path), maxResidentKiB)
+	}
+	require.Empty(t, readAll(t, store))
+}
