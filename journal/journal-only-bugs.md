@@ -7,7 +7,7 @@ A model went through the faults that had no row in the [known issues](../docs/kn
 | A checkpoint at a roster that one member has halts the log. | Reproduced. The command's gap is [fixed](bug-checkpoint-of-a-silent-group.md). |
 | 14 credentials with unread pages fill the response memory. | Reproduced and [fixed](bug-read-credential-fills-memory-and-log.md). |
 | 4 TLS keys and a partition freeze a seat. | Reproduced; [open](bug-tls-keys-freeze-a-seat.md). |
-| The audit query mixes the branches of a fork. A restart repeats lines beside an unwritable cursor. A withdrawn `--lost-group` readmits a lost machine. | Each reproduced, and a known issue with a test. No fix was built; see below. |
+| The audit query mixes the branches of a fork. A restart repeats lines beside an unwritable cursor. A withdrawn `--lost-group` readmits a lost machine. | Each reproduced, and a known issue with a test. The [first](bug-audit-query-mixes-branches.md) and the [second](bug-restart-repeats-audit-lines.md) were fixed later, by other means than those below. |
 | A handover drops an order that no log has. | It is a known issue already. |
 | Another wallet's recovery code leaves an unused passkey. | By reading, fixed since d6b95bd: `wallet.js` compares the code's key first. |
 | Two branches of 3 beside a new machine accept no order. | Intended: an operator must choose the branch. The status names the step, and `TestEvenForkBesideANewMachineEndsByTheRunbook` runs it. |
