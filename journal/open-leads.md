@@ -1,20 +1,16 @@
 # Leads that nobody has settled
 
-Models that tested the fixes since 6f5d503 reported these. Each was seen once or comes from reading, and none has a test.
-
-## Possible wrong answers and false status
-
-- A wiped member that its peers had flagged as `expired` rejoined once without an order. A script for that case stayed expired.
-- With the new CLI on a group of 6f5d503, a replaced node stayed unreachable under the old binary, once.
-
-## Possible lost keys
-
-- Once, 7 running nodes lost their keys when their data directories were renamed, the shard files there removed, and the rest copied back. A node writes nothing back beside a replaced log. [A resumption during the copy](bug-resume-during-copy.md) is fixed, and may have been the cause.
+Models that tested the fixes since 6f5d503 reported these. Each was seen once or comes from reading, and none has a test. [known-bug-outcomes.md](known-bug-outcomes.md) has one line for each lead.
 
 ## Possible outages
 
-- Three nodes that were upgraded from 9fe3d9d [stayed `catching_up`](bug-outage-refuses-unrelated-requests.md#nodes-that-wait-for-an-upgrade) beside 4 earlier ones, in 2 of 7 runs.
-- In the simulator, `--allow-unsigned` passes the refusal of a lost group's only copy that lacks its roster links. The holder then takes it, and no order makes its peers follow, because they need those links.
+- After a reversal across an upgrade, the returned machine was still `catching_up` after 8 s beside one peer, once. With the new CLI on a group of 6f5d503, a replaced node stayed unreachable under the old binary, once.
+- From a round trip of 110 ms, a lookup outside its home group was refused by an idle cluster, before [referrals](bug-concurrent-bulk-creations.md). At 200 ms, 109 of 256 concurrent ECDSA calls with an `ownerSigner` got `overloaded`, once. Neither was run again.
+
+## Refusals on saturated cores
+
+Nobody has proved that the saturation causes these. The one later load that had its cores alone had no refusal among 21,269 signatures beside 4 intact members, and kept P7.
+
 - The independent check with seed 52 **failed** on the code of c582e5e, with 322 violations: 303 wrong or unexpected refusals during overloads, 17 other refusals, 1 answer after 2.17 s, and 1 deleted key's share that was not erased within 60 s.
   It ran beside a build, on a host that withheld up to 42% of the CPU time. Nobody proved that this caused the refusals, or that an erasure hold caused the last. It found no invalid signature among 54,587, and lost none of 1,221 keys.
 - Recorded loads on saturated cores had 712 refused signatures, 83 late answers and 6 unserved reads or changes among 202,000 requests. Nobody proved that the saturation caused them.
@@ -24,23 +20,18 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
   An earlier run of that seed, with a load average above 150 on 32 cores, had about 4,100 violations of time limits and availability. A repair outlasted its limit, so the check skipped its last phase and counted every key as lost.
 - Recorded loads on overloaded cores had 239 refusals with 4 intact members, and 200 late answers, among 425,000 requests. Nobody traced them.
   Later loads within the cores' capacity had 3 among 106,000, from a [replaced seat](bug-replaced-machine-signs.md).
-- The only member with all links did not become leader at a round trip of 700 ms, so its peer with one link stayed `member_omitted`. A follower with 35% packet loss caused 1 to 3 elections in 100 s.
-- One member at a round trip of 3 s coincided with continual changes of the leader.
 - A later load had 45 refusals beside 4 intact members, and 2 answers after 2.0 to 2.1 s, among 156,000 requests. They came at restarts on busy cores.
-- After a reversal across an upgrade, the returned machine was still `catching_up` after 8 s beside one peer, once.
+- Two later runs of that check with 14 nodes **failed**, on 4 and on 3 saturated cores. The first had 3 refusals beside 4 members, and lost none of 713 keys. The second had 98 refusals and 6 late states, so it skipped its last phase and counted every key as lost.
+- On starved cores, imports failed because not all 7 members answered in time, and the agent gave `overloaded` for a few lookups of an idle group.
 
-## From the serialized orders, the imports and the backlog rule
+## Speed and size
 
 - [Garbage collection](packed-tables.md#the-tail) doubles the p99.9 at 2.5 million wallets. One such run beside other writers on its disk had a step above 100 ms, so a slow device still stalls the control plane.
-- A start maps a whole log file, so a retained log above about 1.1 GiB takes the resident size beyond 1.5 GiB, by calculation.
-- Bulk creation collapsed with 63 nodes on 4 cores, and with 280 on 18, once the spare keys had run out. Batches passed from group to group, their calls and handshakes took the CPU time, and key generation timed out. [It did on the whole fleet too](where-the-time-goes.md#concurrent-bulk-creations).
+- A start maps a whole log file, so a retained log above about 1.1 GiB takes the resident size beyond 1.5 GiB, by calculation. That is still so: bbolt reads the whole tree as it opens a file, and the node releases the pages only afterwards.
+- Refresh once [missed an interval](independent-check.md) of 10 s by 1.1 s, with 66 shards.
 - 128 concurrent `RefreshKey` calls can time out. [Small shards did not show it](bug-outage-refuses-unrelated-requests.md#the-leads).
 - A profile of BIP-340 without AVX-512, beside 9fe3d9d at the same time, had 5% more samples and no single cause: the audit log, `authorizeKey` and the control plane each took under 1% more.
 - A signer could send `StatusAccepted` only for a session that lasts 2 ms. Omitting it [saved CPU time](ecdsa-cost.md#not-adopted) at 500/s, in noisy runs. The policy's hedges and cancellations depend on it.
-
-A model's review found these by reading:
-
-- An aborted response that is still being encoded after 2 s closes a shared connection.
 
 ## Traced
 
@@ -56,6 +47,14 @@ A model's review found these by reading:
 | A second move to the present root omitted a started group from a revocation. | By reading, `mayHaveMovedRoot` covers it since log format 6. |
 | A former machine's shares stay if 4 peers miss `node install`. | Intended: they may be the fourth shares. The [successor erases them](former-keystores.md#limit). |
 | Delays run while the backend is down, and for 33 s of an outage. | As [documented](../docs/api.md). The group cannot tell a backend's outage from an owner who does not object. |
+| 7 running nodes lost their keys when their directories were renamed, and copied back without shard files. | Not reproduced in 16 trials. `TestGroupResumesWhenFilesReturnToTheirPaths` has those steps, and passed twice more. The [rule for missing files](missing-files.md) and [the wait for a copy](bug-resume-during-copy.md) each removed a possible cause. |
+| A wiped, expired member rejoined without an order. | Not reproduced in 8 trials on processes, nor in 12 simulations. In those it was wiped up to 2 s after the leader had flagged it, and started alone, with the leader's restart, or after a power cut of all. |
+| Slow or lossy links prevented or caused elections. An aborted response closed a shared connection. A forked root's other version undid an order. | Reproduced, and open: [one](bug-slow-links-and-elections.md), [two](bug-abort-closes-a-connection.md), [three](bug-lost-branch-undoes-orders.md). |
+| Three nodes that were upgraded from 9fe3d9d stayed `catching_up` beside 4 earlier ones. | By the run's status, no outage: the 4 were current, and members of two wire versions cannot work together. Such a node cannot fetch an entry that it knows it lacks, which probably decides between the two states. |
+| A sole copy without roster links halted a lost group. Bulk creations collapsed. | Fixed: [one](bug-sole-copy-without-roster-links.md), [two](bug-concurrent-bulk-creations.md). |
+| After 3 running nodes had lost their files and rejoined, a second loss left 3 `storage_failed` until a restart. | Intended, by reading. A member that has given up its files proves nothing until it restarts, because the operator may yet start it on the moved ones. Otherwise all 7 could outdate their moved shares in turn. The manual now says so. |
+| With a timeout of 20 s, lists got `no_quorum` after 3 s of an outage of 5 s. | Intended, by reading. The members had reported that outage, and the retry budget permits no further attempts. |
+| A creation's request ID is no `conflict` for a change. | Reproduced in the simulator: each took effect once, and the creation kept its key. A creation's ID belongs to its home group, so this is [the limit](limits-without-a-fix.md#names) of a change's ID. Within one group a rule of the log could detect it. |
 
 The signing plane's [leads that did not repeat](bug-declines-without-a-reason.md#leads-that-did-not-repeat) have their own table.
 
