@@ -178,4 +178,4 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 
 ## Bugs
 
-Each fixed bug has a file `bug-*.md`. [Measured commits](measured-commits.md) has the cost of the fixes, and [open leads](open-leads.md) what is still to be examined.
+Each fixed bug has a file `bug-*.md`. [Measured commits](measured-commits.md) has the cost of the fixes, [one table](known-bug-outcomes.md) the outcome of each bug that was known at 82e9f125, and [open leads](open-leads.md) what is still to be examined.

@@ -21,7 +21,7 @@ Nobody has proved that the saturation causes these. The one later load that had 
 - Recorded loads on overloaded cores had 239 refusals with 4 intact members, and 200 late answers, among 425,000 requests. Nobody traced them.
   Later loads within the cores' capacity had 3 among 106,000, from a [replaced seat](bug-replaced-machine-signs.md).
 - A later load had 45 refusals beside 4 intact members, and 2 answers after 2.0 to 2.1 s, among 156,000 requests. They came at restarts on busy cores.
-- Two later runs of that check with 14 nodes **failed**, on 4 and on 3 saturated cores. The first had 3 refusals beside 4 members, and lost none of 713 keys. The second had 98 refusals and 6 late states, so it skipped its last phase and counted every key as lost.
+- Two of three later runs of that check with 14 nodes **failed**, on 4 and on 3 saturated cores. The first had 3 refusals beside 4 members, and lost none of 713 keys. The second had 98 refusals and 6 late states, so it skipped its last phase and counted every key as lost.
 - On starved cores, imports failed because not all 7 members answered in time, and the agent gave `overloaded` for a few lookups of an idle group.
 
 ## Speed and size
@@ -39,7 +39,7 @@ Nobody has proved that the saturation causes these. The one later load that had 
 | --- | --- |
 | `socket-agent.ts` discarded early bytes; a Go batch let an approved input expire, and asked owners after a refusal. | [Fixed](bug-slow-batch-owner.md) in 335018a5, each with a test. |
 | After two reboots of 4 members, 35 new keys took slots under an erasure hold. | Not reproduced in 16 simulations with gaps of 0 to 9 s. Since log format 5 only a recovery order or a conflict starts a hold; see `TestRebootOfEveryMemberPostponesNoErasure`. |
-| The independent check's seeds 41 and 52 each found a share that was not erased within 60 s. | Not run again. A reboot then started such a hold, which is the probable cause. [Unused import slots](bug-unused-import-slots-stop-erasure.md) are none, because imports came later. |
+| The independent check's seeds 41 and 52 each found a share that was not erased within 60 s. | Not reproduced: with seed 41, 14 nodes and 38 reboots of a minority or a group, the one deletion that became due was erased, and the run had no violation. Two other runs ended before a deletion was due. A reboot formerly started an erasure hold, which is the probable cause. [Unused import slots](bug-unused-import-slots-stop-erasure.md) are none, because imports came later. |
 | A readmitted member [once showed](independent-check.md) a current peer as `expired`. | Not reproduced in 12 simulations, in which it ran expired for 25 to 49 s with the peer's link whole, one-way or cut. |
 | Four nodes that returned to their old files after an incomplete move stayed `unproven`. | Not reproduced in 7 simulations: without the log, the data directory or one shard, with and without a reboot. All 4 were current within 10 s, without an order. |
 | A peer dates a readmission that no log has by its own return. | Reproduced; a [known issue](../docs/known-issues.md). |
