@@ -11,6 +11,8 @@ A model tester found it on the day on which the client got its [limits for chang
 | 3,000 sign-ups with two names, 2 groups | 0 | 1,033 | 0 |
 | 3 imports of 3,000 keys | 0 | 2 | 0, in 3 runs |
 
+`signup.sh 8000 1 --concurrency 768` reached 591, 313 and 555 sign-ups per second, with 0, 52,751 and 0 refusals.
+
 **Cause.** A change waited in the client for the 1.75 s of a read, although it has 35 s, and a backlog of that age counted as overload. So more than 256 steady workers were refused too. A bulk import could not wait at all.
 
 ## Fix
@@ -27,8 +29,8 @@ A model tester found it on the day on which the client got its [limits for chang
 ## Costs and what remains
 
 - A flood now shows only at 3,072 waiting changes, so a mild one first raises the latency, by up to 20 s.
-- At 10 times the capacity, through the SDK, sign-ups kept 98%, changes 93% and lists 72%, with no refusal 2 s later (one run each, `surge.sh`).
-- Single imports with a deadline of 1 s kept 61% instead of 8% (one run, through the agent). The target is 75%. Bulk calls with short deadlines still fail.
+- At 10 times the capacity, through the SDK, sign-ups kept 98%, changes 93% and lists 72%, with no refusal 2 s later (one run each, `surge.sh`). Through the agent, sign-ups kept 103%, and lists still only 17%.
+- Single imports with a deadline of 1 s kept 61%, 94% and 73% through the agent, instead of 8% in one run before. The target is 75%. Bulk calls with short deadlines still fail.
 - The 3 bulk imports took 16 and 18 s, against 13 s through the agent of 3b50f466 in the same run.
 - The rate of 3,387 sign-ups per second needs 32 cores, and was reached again only in the test's model of a group.
 - By reading, the changes beyond the running ones hear of `no_quorum` late if the members answer the client but not each other, or if another group is the cause.
