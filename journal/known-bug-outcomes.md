@@ -94,7 +94,7 @@ The numbered rows were on record at that release: every one about lost data, wro
 | K119 | A lookup fails while another group pauses. | not reproduced | `TestLookupOutlastsAPauseOfAnotherGroup` |
 | K120 | A distant read gets `overloaded` beside 3 paused members. | fixed | `TestNewDistantClientReadsBesideThreePausedMembers` |
 | K121 | 4 nodes stay `unproven` after an incomplete move. | not reproduced in 7 simulations | [open-leads.md](open-leads.md) |
-| K122 | A machine stays `catching_up` after a reversal across an upgrade, and one unreachable under 6f5d503. | not traced | [open-leads.md](open-leads.md) |
+| K122 | A machine stays `catching_up` after a reversal across an upgrade, and one unreachable under 6f5d503. | not reproduced in 3 runs; 6f5d503 was not run | [open-leads.md](open-leads.md) |
 | K123 | A firewall that drops direct handshakes stops signing. | fixed | `TestClientSignsThroughAMemberIfOnlyItsHandshakesTimeOut` |
 | K124 | At 700 ms, the only member with all links is not elected. | open | `TestOnlyFullyLinkedMemberIsElectedAtALongRoundTrip` |
 | K125 | One slow or lossy follower causes elections. | open at 3 s; not reproduced with loss | `TestFollowerWithARoundTripOfThreeSecondsCausesNoElection` |
@@ -114,7 +114,7 @@ The numbered rows were on record at that release: every one about lost data, wro
 | K139 | One near member ends every hold of an epoch switch. | open | `TestNearMemberThatClaimsASwitchSplitsNoEpoch` |
 | K140 | A restart drops the spooled audit lines of orders for seats. | not reproduced: a wrong reading | `TestOrderForASeatSurvivesACrash` |
 | K141 | `restore-keys` writes no audit line per key. | fixed | `TestRestoreReportsEachKeyThatItAdds` |
-| K142 | A start maps a whole retained log, so its resident size grows with that. | not traced by a run; true by reading | [open-leads.md](open-leads.md) |
+| K142 | A start maps a whole retained log, so its resident size grows with that. | open | `TestOpeningMakesOnlyAPartOfTheFileResident` |
 | K143 | A slow device stalls the control plane for 100 ms at 2.5 million wallets. | not traced | [open-leads.md](open-leads.md) |
 | K144 | Refresh missed an interval of 10 s by 1.1 s, with 66 shards. | not traced; later runs missed one only on saturated cores | [open-leads.md](open-leads.md) |
 | K145 | A readmitted member shows a current peer as `expired`. | not reproduced in 12 simulations | [open-leads.md](open-leads.md) |

@@ -4,7 +4,7 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 
 ## Possible outages
 
-- After a reversal across an upgrade, the returned machine was still `catching_up` after 8 s beside one peer, once. With the new CLI on a group of 6f5d503, a replaced node stayed unreachable under the old binary, once.
+- With the new CLI on a group of 6f5d503, a replaced node stayed unreachable under the old binary, once.
 - From a round trip of 110 ms, a lookup outside its home group was refused by an idle cluster, before [referrals](bug-concurrent-bulk-creations.md). At 200 ms, 109 of 256 concurrent ECDSA calls with an `ownerSigner` got `overloaded`, once. Neither was run again.
 
 ## Refusals on saturated cores
@@ -27,7 +27,6 @@ Nobody has proved that the saturation causes these. The one later load that had 
 ## Speed and size
 
 - [Garbage collection](packed-tables.md#the-tail) doubles the p99.9 at 2.5 million wallets. One such run beside other writers on its disk had a step above 100 ms, so a slow device still stalls the control plane.
-- A start maps a whole log file, so a retained log above about 1.1 GiB takes the resident size beyond 1.5 GiB, by calculation. That is still so: bbolt reads the whole tree as it opens a file, and the node releases the pages only afterwards.
 - Refresh once [missed an interval](independent-check.md) of 10 s by 1.1 s, with 66 shards.
 - 128 concurrent `RefreshKey` calls can time out. [Small shards did not show it](bug-outage-refuses-unrelated-requests.md#the-leads).
 - A profile of BIP-340 without AVX-512, beside 9fe3d9d at the same time, had 5% more samples and no single cause: the audit log, `authorizeKey` and the control plane each took under 1% more.
@@ -49,6 +48,8 @@ Nobody has proved that the saturation causes these. The one later load that had 
 | Delays run while the backend is down, and for 33 s of an outage. | As [documented](../docs/api.md). The group cannot tell a backend's outage from an owner who does not object. |
 | 7 running nodes lost their keys when their directories were renamed, and copied back without shard files. | Not reproduced in 16 trials. `TestGroupResumesWhenFilesReturnToTheirPaths` has those steps, and passed twice more. The [rule for missing files](missing-files.md) and [the wait for a copy](bug-resume-during-copy.md) each removed a possible cause. |
 | A wiped, expired member rejoined without an order. | Not reproduced in 8 trials on processes, nor in 12 simulations. In those it was wiped up to 2 s after the leader had flagged it, and started alone, with the leader's restart, or after a power cut of all. |
+| After a reversal across an upgrade, the returned machine stayed `catching_up` beside one peer. | Not reproduced in 3 runs on processes: a replacement under 82e9f125, the upgrade, the loss of 3 members' shard files, and the reversal. All 7 were current 4 s later. No run had only one peer. |
+| A start maps a whole log file. | Reproduced, and [open](bug-start-maps-the-whole-log.md). |
 | Slow or lossy links prevented or caused elections. An aborted response closed a shared connection. A forked root's other version undid an order. | Reproduced, and open: [one](bug-slow-links-and-elections.md), [two](bug-abort-closes-a-connection.md), [three](bug-lost-branch-undoes-orders.md). |
 | Three nodes that were upgraded from 9fe3d9d stayed `catching_up` beside 4 earlier ones. | By the run's status, no outage: the 4 were current, and members of two wire versions cannot work together. Such a node cannot fetch an entry that it knows it lacks, which probably decides between the two states. |
 | A sole copy without roster links halted a lost group. Bulk creations collapsed. | Fixed: [one](bug-sole-copy-without-roster-links.md), [two](bug-concurrent-bulk-creations.md). |
