@@ -45,3 +45,19 @@ func TestWithdrawalForALostGroupKeepsAnotherDirectorysDeclaration(t *testing.T) 
 	f.updateBackendTopology()
 	f.backend.signAndVerify(key, key.PublicKey, "")
 }
+
+func TestWithdrawalForASilentGroupReadmitsNoMachine(t *testing.T) {
+	const withdrawal = "node replace 7 8 9 10 11 12 13 --withdraw"
+	f := startHomeGroups(t)
+	f.replaceLostGroup()
+	f.proposeOrder(withdrawal)
+	f.requireFailure("may be declared lost", "fleet submit %s", f.approveProposal("alice", "bob"))
+
+	f.proposeOrder(withdrawal + " --force")
+	review, err := provision.LoadProposal(f.getPath("operator/proposal.json"))
+	require.NoError(t, err)
+	require.Len(t, review.Orders, seat.Count)
+	for _, order := range review.Orders {
+		require.True(t, order.Replacement.IsWithdrawn && order.Lost)
+	}
+}

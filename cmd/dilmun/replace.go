@@ -22,7 +22,7 @@ type nodeReplaceCommand struct {
 	Requests string   `xor:"requests" type:"path" placeholder:"DIR" help:"A directory with the request of each new machine, at any depth."`
 	Hosts    []string `name:"host" placeholder:"HOST" help:"The new host of each node, in the order of the nodes."`
 	Port     int      `placeholder:"PORT" help:"The first of a single node's 3 new ports."`
-	Force    bool     `help:"Refuse the old nodes at once, although fewer than 4 other members are known to hold shares. A seat changes when 4 do."`
+	Force    bool     `help:"Refuse the old nodes at once, although fewer than 4 other members are known to hold shares. A seat changes when 4 do. With --withdraw, declare the old nodes of a silent lost group lost."`
 	Withdraw bool     `help:"Give each seat back to the old node, if the group has not yet applied the replacement, or needs its shares."`
 
 	MemberKey roster.Key `placeholder:"KEY" help:"For a reversal that asks for it, or to correct one: the last member_key in the former node's output, read on its own machine."`
@@ -48,7 +48,7 @@ func (c *nodeReplaceCommand) Run(ctx context.Context, session *operatorSession) 
 		return c.replaceLostGroups(ctx, session, changes)
 	}
 	if c.Withdraw && c.Request+c.Requests == "" {
-		return session.withdrawReplacements(ctx, c.Nodes)
+		return session.withdrawReplacements(ctx, c.Nodes, c.Force)
 	}
 	if c.Request != "" {
 		if isFormer, err := session.enrollFormerMachine(ctx, changes[0], c.Withdraw); isFormer || err != nil {

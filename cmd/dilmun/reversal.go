@@ -33,7 +33,7 @@ func (s *operatorSession) enrollFormerMachine(ctx context.Context, change seatCh
 	if !errors.Is(s.checkPending(ctx, node), ordering.ErrReplacementApplied) {
 		// The machine that the pending order replaces has not lost the seat yet.
 		if machines[index].OrderSerial == order.Serial && (entry.Replaced != nil || order.IsWithdrawn) {
-			return true, s.withdrawPendingOrders(ctx, node)
+			return true, s.withdrawPendingOrders(ctx, false, node)
 		} else if entry.Replaced != nil {
 			return true, fmt.Errorf("the last replacement of node %d is unconfirmed; run `dilmun fleet push`, or pass the request of the machine that it replaces", node)
 		}

@@ -5,9 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
+)
+
+const (
+	// formerStartTimeout is the time for which a submission waits for former machines that may be starting.
+	formerStartTimeout = 5 * time.Second
+	formerPollInterval = 250 * time.Millisecond
 )
 
 // checkPending returns ordering.ErrReplacementApplied if the group has applied the node's last replacement, and another error if that is unknown.
@@ -22,7 +31,7 @@ func (s *operatorSession) checkPending(ctx context.Context, node int) error {
 }
 
 // withdrawReplacements reverses the replacement of a single node if the group has applied it.
-func (s *operatorSession) withdrawReplacements(ctx context.Context, nodes []int) error {
+func (s *operatorSession) withdrawReplacements(ctx context.Context, nodes []int, isForced bool) error {
 	for _, node := range nodes {
 		entry, order := s.Manifest.Nodes[node], s.Topology.GetMember(node).Replacement
 		if entry.IsReversal && !order.IsWithdrawn && len(nodes) == 1 {
@@ -40,37 +49,60 @@ func (s *operatorSession) withdrawReplacements(ctx context.Context, nodes []int)
 			return fmt.Errorf("the replacement of node %d is applied, and its reversal needs a quorum; follow the remedies of the members without a log first: %w", node, err)
 		}
 	}
-	return s.withdrawPendingOrders(ctx, nodes...)
+	return s.withdrawPendingOrders(ctx, isForced, nodes...)
 }
 
-// fetchFormerLosses returns the nodes whose former machine is declared lost in a log that lacks the replacement of its group.
-func (s *operatorSession) fetchFormerLosses(ctx context.Context) []int {
-	former, nodes := s.RestoreFormerAddresses()
+// fetchFormerLosses returns those of nodes whose former machine is declared lost in a log that lacks the replacement of
+// its group, and those for which too few logs answer within timeout.
+func (s *operatorSession) fetchFormerLosses(ctx context.Context, nodes []int, timeout time.Duration) (lostNodes, unknownNodes []int) {
+	former, coveredNodes := s.RestoreFormerAddresses()
+	isOther := func(node int) bool { return !slices.Contains(nodes, node) || !slices.Contains(coveredNodes, node) }
+	if len(slices.DeleteFunc(slices.Clone(nodes), isOther)) == 0 {
+		return nil, nil
+	}
+	// The last attempt's error is in unknownNodes.
+	_ = wait.Retry(ctx, timeout, formerPollInterval, func() error {
+		lostNodes, unknownNodes = ordering.FetchLoggedLosses(ctx, s.sdk, s.Topology, former)
+		lostNodes, unknownNodes = slices.DeleteFunc(lostNodes, isOther), slices.DeleteFunc(unknownNodes, isOther)
+		return describeUnknownLosses(unknownNodes)
+	})
+	return lostNodes, unknownNodes
+}
+
+// checkFormerLosses returns an error if a withdrawal in orders may readmit a machine that is declared lost.
+func (s *operatorSession) checkFormerLosses(ctx context.Context, orders []topology.Order) error {
+	var nodes []int
+	for _, order := range orders {
+		if order.Kind == topology.OrderReplacement && order.Replacement.IsWithdrawn && !order.Lost {
+			nodes = append(nodes, order.GetNode())
+		}
+	}
+	lostNodes, unknownNodes := s.fetchFormerLosses(ctx, nodes, formerStartTimeout)
+	if len(lostNodes) > 0 {
+		return fmt.Errorf("the former machine of node %d is declared lost, which this withdrawal would undo; repeat `dilmun node replace --withdraw`", lostNodes[0])
+	}
+	return describeUnknownLosses(unknownNodes)
+}
+
+// describeUnknownLosses returns nil if nodes is empty.
+func describeUnknownLosses(nodes []int) error {
 	if len(nodes) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(ordering.FetchLoggedLosses(ctx, s.sdk, s.Topology, former), func(node int) bool { return !slices.Contains(nodes, node) })
+	return fmt.Errorf("the former machines of nodes %v may be declared lost, and fewer than %d of their group answer with a log; "+
+		"repeat the command once they do, or run `dilmun node replace --withdraw --force`, which declares them lost", nodes, seat.Threshold)
 }
 
-// checkFormerLosses returns an error if a withdrawal in orders readmits one of fetchFormerLosses.
-func (s *operatorSession) checkFormerLosses(ctx context.Context, orders []topology.Order) error {
-	readmissions := slices.DeleteFunc(slices.Clone(orders), func(order topology.Order) bool {
-		return order.Kind != topology.OrderReplacement || !order.Replacement.IsWithdrawn || order.Lost
-	})
-	if len(readmissions) == 0 {
-		return nil
+// withdrawPendingOrders readmits no former machine that may be declared lost. With isForced it declares those lost about which too few logs answer.
+func (s *operatorSession) withdrawPendingOrders(ctx context.Context, isForced bool, nodes ...int) error {
+	lostNodes, unknownNodes := s.fetchFormerLosses(ctx, nodes, 0)
+	if isForced {
+		lostNodes = append(lostNodes, unknownNodes...)
+	} else if err := describeUnknownLosses(unknownNodes); err != nil && s.Topology.Operators.IsZero() {
+		// A proposal can collect its approvals meanwhile, because its submission asks again.
+		return err
 	}
-	lostNodes := s.fetchFormerLosses(ctx)
-	for _, order := range readmissions {
-		if slices.Contains(lostNodes, order.GetNode()) {
-			return fmt.Errorf("the former machine of node %d is declared lost, which this withdrawal would undo; repeat `dilmun node replace --withdraw`", order.GetNode())
-		}
-	}
-	return nil
-}
-
-func (s *operatorSession) withdrawPendingOrders(ctx context.Context, nodes ...int) error {
-	for _, node := range s.fetchFormerLosses(ctx) {
+	for _, node := range lostNodes {
 		s.Manifest.Nodes[node].Replaced.WasLost = true
 	}
 	if err := s.CombineOrders(func() (err error) {
