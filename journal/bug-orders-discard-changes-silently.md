@@ -52,6 +52,11 @@ That needs a former machine that answers and has logged the declaration.
 
 **Cost.** One more round of receipts. A corrupt member beside fewer than 4 others can make a readmission necessary. **Test.** `TestWithdrawalForALostGroupKeepsAnotherDirectorysDeclaration`.
 
+**A silent group.** That fix took silence for a denial. Now 4 former machines with a log must deny each declaration, or the withdrawal is refused after 5 s. One of the 4 has every confirmed declaration.
+A proposal can still collect approvals meanwhile. For machines that never return, `--force` withdraws and declares all lost, so neither path readmits one.
+In one run on real processes the forced command ended unconfirmed, because lost machines form no quorum, and after `node readmit` the group signed.
+`TestWithdrawalForASilentGroupReadmitsNoMachine` failed before. Open: a declaration that no log has is in no receipt, and a machine of 82e9f125 reports none.
+
 ## A second move discarded settings, addresses and credentials
 
 **Cause.** Nobody stores the common ancestor, so nothing told which side had changed a value. An order for a seat also brought the other side's address with it.

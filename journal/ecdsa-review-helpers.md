@@ -74,6 +74,8 @@ No branch or index in `assisted` depends on a secret, and no error contains one.
 ### What remains, and what was not examined
 
 - One member can force OT, and can erase the reserve with one pause message. That is the design.
-- A peer's OT requests and invalid answers have no rate limit. They now get their turn on the workers, and no more.
+  A later attempt let the message erase only the VOLEs with its author. The known issue's assertion then held, but `TestRule8CorruptHelperFramesNobody` failed: the second attempt had 9 uses of OT, not 12, so honest pairs kept VOLEs from a corrupt helper.
+  It also gains nothing, because that helper gets the same pause from honest members with one wrong reply. A fix needs replies that name their faulty author.
+- A peer's OT requests and invalid answers have no rate limit. They now get their turn on the workers, and no more. No limit was tried: it must admit an honest pair's 3,100 per second, and a coordinator can cause that demand.
 - Not examined: the internals of `softspoken`, `baseot` and `blocks`; timing, by measurement; heap images of a release build; floods on real sockets; the simulator's thief.
   The attacks that were run had one corrupt member, not three. No fuzzing was added. The argument has no formal proof.

@@ -35,7 +35,8 @@ Only the first was built. The others were examined against the code.
 | | Rejoin once 4 peers' certificates fail. | It would end the halt without an operator. Its test needs a log of format 4 with such an entry, which no fixture has. |
 | Clocks that were far ahead block a credential | Keep every outcome. | The memory is unbounded, and members with wrong clocks [cannot know](bug-wrong-clocks.md) which to keep. |
 | | Sign a recent log index in each change. | It would serve new SDKs, and is a new statement format and a read before each change. |
-| A withdrawn `--lost-group` | Refuse unless 4 former machines answer. | They run only with their former addresses, and a withdrawal is also for a group that is still cut off. |
+| A readmission that no log has | Date the order. | `Tracker.AddOrder` gets only a serial, so this needs a new signed field. The member's own word is no substitute, because a stolen copy lies. |
+| A withdrawn `--lost-group` | Refuse unless 4 former machines answer. | They run only with their former addresses, and a withdrawal is also for a group that is still cut off. It was [built later](bug-orders-discard-changes-silently.md#the-withdrawal-for-a-lost-group-readmitted-a-lost-machine), with `--force` for that case. |
 | The query mixes branches | Write each entry's hash in its lines. | It needs a new field, and covers no existing file. |
 | A restart repeats lines | Continue after the last sequence number in each file. | After a lost log store, new lines reuse those numbers, and would be dropped. |
 | | Skip the stored lines that the file has, byte for byte. | After a failed sync and a kill, the page cache shows lines that the disk lacks. A repetition would become a loss. |

@@ -10,7 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
-// Only the former machines have the declaration, and none answers.
+// No log has the declaration, so no receipt of a former machine reports it.
 func TestWithdrawalForASilentGroupKeepsALostMachine(t *testing.T) {
 	d := createQuorumDirectory(t)
 	base := d.Topology
