@@ -20,7 +20,9 @@ func FetchLoggedLosses(ctx context.Context, sdk *client.Client, signed *topology
 	for group, members := range slices.Collect(slices.Chunk(sdk.FetchTopologyReceipts(ctx), seat.Count)) {
 		for i := range seat.Full.All() {
 			// A machine without a log, such as a new one at a former address, has no group key.
-			denialCount := client.CountReceipts(members, func(receipt *topology.Receipt) bool { return receipt.GroupKey != [32]byte{} && !receipt.LostSeats.Has(i) })
+			denialCount := client.CountReceipts(members, func(receipt *topology.Receipt) bool {
+				return receipt.GroupKey != [32]byte{} && !receipt.LostSeats.Has(i)
+			})
 			switch node := topology.GetNodeNumber(uint16(group), i); {
 			case denialCount >= seat.Threshold:
 			case client.CountReceipts(members, func(receipt *topology.Receipt) bool { return receipt.LostSeats.Has(i) }) > 0:
