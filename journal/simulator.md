@@ -275,13 +275,14 @@ The 6 seeds above replay on 82e9f125, and pass there with the corrected checks. 
 | Seed 9104838: a paused member applied pages that had waited for it, 2 s after its limit, and still showed itself as expired. | A catch-up from an entry that is older than the limit ends no expiry. |
 | Seed 9105734: a heartbeat arrived 2.8 s after its sender was killed, and counted as a presence at that time. | It counts from its sending. |
 
-The last two are among these seeds, which had never run. Both also failed with the former checks. No seed showed a fault of the product.
+The last two are among these seeds, which had never run. Both also failed with the former checks.
 
 | seeds | code | failed |
 | --- | --- | --- |
 | 9,100,001 to 9,100,200 | c9a7c6ae | none |
 | 461 with a short maximum absence, from 9,104,001 | the first two corrections | 9104838, 9105734 |
 | 422 from 9,100,209, and 9,103,001 to 9,103,200 | all four | none |
+| 55 more with a short maximum absence, and 488 from 9,101,001 | about 1b93c905 | 9101314: [the product, open](bug-restored-installation-admits-all.md) |
 
 **Planted bugs.** `settle-at-rejoin` showed only if a compaction followed the rejoin, which 200 seeds missed. The checker now compares what each rejoin releases with what its member has acknowledged, and seed 1 catches it.
 `keep-ot-setup` needed a thief, ECDSA, too few helpers and a copy after a refresh, first in seed 188. `TestCopyAfterARefreshHoldsNoEarlierOTSetup` scripts that in 1 s, with a copy before the refresh as its control.
