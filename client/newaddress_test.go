@@ -37,7 +37,12 @@ func TestFirstCallReachesAGroupWhoseAddressesHaveAllChanged(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(c.ProfilePath), "topology.json"), outdated.Document, 0o600))
 		c.PublishTopology(func(next *topology.Topology) { next.Groups[id.Group].Members = present })
 
-		_, err = c.NewClient(longTimeout).GetKey(t.Context(), key.ID)
+		// A silent address takes most of the default timeout to detect, and a closed port almost none.
+		readOptions := longTimeout
+		if isClosed {
+			readOptions = client.Options{}
+		}
+		_, err = c.NewClient(readOptions).GetKey(t.Context(), key.ID)
 		require.NoError(t, err, "a read, isClosed %v", isClosed)
 		_, err = c.NewClient(longTimeout).Sign(t.Context(), key.ID, []byte{1}, client.SignOptions{})
 		require.NoError(t, err, "a signature, isClosed %v", isClosed)
