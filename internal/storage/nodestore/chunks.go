@@ -15,6 +15,24 @@ func OpenChunks(dataDirectory string) *chunkstore.Store {
 	return chunkstore.New(vfs.OS{}, filepath.Join(dataDirectory, chunkDirectoryName))
 }
 
+// checkedFS creates no file after an error of check.
+type checkedFS struct {
+	vfs.OS
+	check func() error
+}
+
+func (c checkedFS) CreateFile(path string) (vfs.File, error) {
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	return c.OS.CreateFile(path)
+}
+
+// openCheckedChunks is OpenChunks for a store whose writes fail with the error of check.
+func openCheckedChunks(dataDirectory string, check func() error) *chunkstore.Store {
+	return chunkstore.New(checkedFS{check: check}, filepath.Join(dataDirectory, chunkDirectoryName))
+}
+
 // ChunkCopy holds the content of a chunk store in memory.
 type ChunkCopy interface {
 	// RestoreFiles durably writes what chunks lacks.

@@ -41,17 +41,34 @@ func (l Loss) GetError() error { return errors.Join(l.Keystore, l.Data) }
 func (f *Files) RepairFiles() Loss {
 	f.VerifyLogs()
 	loss := Loss{Keystore: f.Keystore.RepairFile(), Data: f.checkDataPaths()}
-	if loss.Data == nil && f.Shards != nil {
-		loss.Data = f.Shards.RestoreLostFiles()
+	// One command may be removing both directories. Rewriting thousands of files would then delay the rescue copy, which has them too.
+	if loss.GetError() != nil {
+		return loss
+	}
+	if f.Shards != nil {
+		loss.Data = f.Shards.RestoreLostFiles(f.CheckPaths)
 	}
 	if loss.Data == nil && f.chunkCopy != nil {
-		loss.Data = f.chunkCopy.RestoreFiles(OpenChunks(f.config.DataDirectory))
+		loss.Data = f.chunkCopy.RestoreFiles(openCheckedChunks(f.config.DataDirectory, f.CheckPaths))
 	}
+	loss.Keystore = f.Keystore.CheckLinked()
 	return loss
 }
 
 // WriteRescueCopy durably copies the data, and a lost keystore. A repetition adds what is missing, so the stores must stay idle until EraseRescueCopy.
 func (f *Files) WriteRescueCopy(loss Loss) error {
+	if loss.Keystore == nil {
+		// The keystore can vanish during the copy, and then precedes the rest.
+		err := f.writeParts(loss, f.Keystore.CheckLinked)
+		if loss.Keystore = f.Keystore.CheckLinked(); loss.Keystore == nil {
+			return err
+		}
+	}
+	return f.writeParts(loss, func() error { return nil })
+}
+
+// writeParts writes no further chunk or log after an error of checkKeystore.
+func (f *Files) writeParts(loss Loss, checkKeystore func() error) error {
 	shardDirectory := filepath.Join(f.copyDirectory, dataPartName, ShardDirectoryName)
 	// The data directory has the shard files that the keystore opens, and copying thousands of them can outlast the process.
 	if loss.Keystore != nil && loss.Data == nil {
@@ -73,10 +90,13 @@ func (f *Files) WriteRescueCopy(loss Loss) error {
 			if err := (vfs.OS{}).MakeDirectory(shardDirectory); err != nil {
 				return err
 			}
-			return f.chunkCopy.RestoreFiles(OpenChunks(filepath.Join(f.copyDirectory, dataPartName)))
+			return f.chunkCopy.RestoreFiles(openCheckedChunks(filepath.Join(f.copyDirectory, dataPartName), checkKeystore))
 		}))
 	}
 	for i, file := range f.logs {
+		if err := checkKeystore(); err != nil {
+			return err
+		}
 		if file != nil {
 			errs = append(errs, f.writePart(logNames[i], func() error {
 				return copyLog(filepath.Join(f.copyDirectory, dataPartName, logNames[i]), f.selectLogSource(i))

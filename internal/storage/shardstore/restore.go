@@ -123,13 +123,17 @@ func (s *Store) overwriteFile(shard uint32) bool {
 	return errors.Join(writeErr, sizeErr, file.Sync(), file.Close()) == nil && size == int64(len(s.sealedFiles[shard]))
 }
 
-// RestoreLostFiles calls RestoreFile for each shard that is in memory, and whose file is absent, damaged or unreadable.
-func (s *Store) RestoreLostFiles() (err error) {
+// RestoreLostFiles calls RestoreFile for each shard that is in memory, and whose file is absent, damaged or unreadable. It stops at an error of checkPaths.
+func (s *Store) RestoreLostFiles(checkPaths func() error) (err error) {
 	s.mutex.Lock()
 	shards := slices.Sorted(maps.Keys(s.sealedFiles))
 	s.mutex.Unlock()
 	erase.Call(func() {
 		for _, shard := range shards {
+			if cause := checkPaths(); cause != nil {
+				err = errors.Join(err, cause)
+				return
+			}
 			err = errors.Join(err, s.restoreIfLost(shard))
 		}
 	})

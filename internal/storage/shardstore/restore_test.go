@@ -33,6 +33,6 @@ func TestRemovedFileIsRestoredAfterAFullDiskHasClosedTheStore(t *testing.T) {
 func TestDamagedFileIsRestoredWithTheRemovedOnes(t *testing.T) {
 	fileSystem, store := createMemoryStore(t)
 	require.NoError(t, vfs.ReplaceFile(fileSystem, store.getPath(0), []byte("damaged")))
-	require.NoError(t, store.RestoreLostFiles())
+	require.NoError(t, store.RestoreLostFiles(func() error { return nil }))
 	require.EqualValues(t, 1, loadEpoch(t, reopenStore(t, fileSystem), 0))
 }
