@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
@@ -78,22 +79,28 @@ func (s *operatorSession) waitForStatus(ctx context.Context, check func(*client.
 	})
 }
 
+// minHaltTime exceeds the time between two refreshes of a leader that works off a backlog.
+const minHaltTime = 4 * time.Second
+
 // isBlamedBy reports whether an alert of reporter names node as the leader of a halt, or as the source of a conflict.
-func isBlamedBy(reporter client.NodeStatus, node int) bool {
+// Refresh is also overdue after an outage, so that counts only if it has not advanced since the status earlier, which may be nil.
+func isBlamedBy(reporter client.NodeStatus, earlier *client.FleetStatus, node int) bool {
 	_, index := topology.LocateNode(node)
+	isRefreshHalted := earlier != nil && reporter.Node < len(earlier.Nodes) && earlier.Nodes[reporter.Node].Leader == node &&
+		earlier.Nodes[reporter.Node].Err == nil && earlier.Nodes[reporter.Node].Counters.RefreshedKeys == reporter.Counters.RefreshedKeys
 	return slices.ContainsFunc(reporter.Alerts, func(alert client.Alert) bool {
 		name := member.AlertName(alert.Name)
 		return name == member.AlertLogConflict && reporter.Recovery.Unmerged.Has(index) ||
-			(name == member.AlertRefreshOverdue || name == member.AlertLogHalted) && reporter.Leader == node
+			(name == member.AlertRefreshOverdue && isRefreshHalted || name == member.AlertLogHalted) && reporter.Leader == node
 	})
 }
 
 // isExcludable reports whether 4 current members blame node, and are not among the nodes of the order.
 // One of them is honest, and they hold every share, so the group can do without a machine that its operators cannot stop.
-func isExcludable(fleet *client.FleetStatus, node int, nodes []int) bool {
+func isExcludable(fleet, earlier *client.FleetStatus, node int, nodes []int) bool {
 	blameCount := 0
 	for _, peer := range selectGroup(fleet.Nodes, node) {
-		if peer.Err == nil && peer.State == client.NodeCurrent && !slices.Contains(nodes, peer.Node) && isBlamedBy(peer, node) {
+		if peer.Err == nil && peer.State == client.NodeCurrent && !slices.Contains(nodes, peer.Node) && isBlamedBy(peer, earlier, node) {
 			blameCount++
 		}
 	}
@@ -105,12 +112,22 @@ func (s *operatorSession) checkStopped(ctx context.Context, nodes []int) error {
 	if len(nodes) == 0 {
 		return nil
 	}
-	return s.waitForStatus(ctx, func(fleet *client.FleetStatus) error { return checkDispensable(fleet, nodes) })
+	var first *client.FleetStatus
+	var firstAt time.Time
+	return s.waitForStatus(ctx, func(fleet *client.FleetStatus) error {
+		if first == nil {
+			first, firstAt = fleet, time.Now()
+		}
+		if time.Since(firstAt) < minHaltTime {
+			return checkDispensable(fleet, nil, nodes)
+		}
+		return checkDispensable(fleet, first, nodes)
+	})
 }
 
-func checkDispensable(fleet *client.FleetStatus, nodes []int) error {
+func checkDispensable(fleet, earlier *client.FleetStatus, nodes []int) error {
 	for _, node := range nodes {
-		if node >= len(fleet.Nodes) || isExcludable(fleet, node, nodes) {
+		if node >= len(fleet.Nodes) || isExcludable(fleet, earlier, node, nodes) {
 			continue
 		}
 		cause := checkPeerViews(fleet, node)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,13 +26,18 @@ func TestRunningNodeIsDeclaredLostOnlyIfFourCurrentMembersBlameIt(t *testing.T) 
 					nameNode(status)
 				}
 			}
-			require.NoError(t, checkDispensable(fleet, []int{corruptNode}))
-			require.ErrorContains(t, checkDispensable(fleet, []int{5}), "node 5 is running")
-			require.ErrorContains(t, checkDispensable(fleet, []int{corruptNode, 3}), "node 6 is running")
+			require.NoError(t, checkDispensable(fleet, fleet, []int{corruptNode}))
+			require.ErrorContains(t, checkDispensable(fleet, fleet, []int{5}), "node 5 is running")
+			require.ErrorContains(t, checkDispensable(fleet, fleet, []int{corruptNode, 3}), "node 6 is running")
+			beforeRefresh := &client.FleetStatus{Nodes: slices.Clone(fleet.Nodes)}
+			fleet.Nodes[0].Counters.RefreshedKeys++
+			for _, earlier := range []*client.FleetStatus{nil, beforeRefresh} {
+				require.Equal(t, alertName == "refresh_overdue", checkDispensable(fleet, earlier, []int{corruptNode}) != nil)
+			}
 			fleet.Nodes[0].State = client.NodeRepairing
-			require.ErrorContains(t, checkDispensable(fleet, []int{corruptNode}), "node 6 is running")
+			require.ErrorContains(t, checkDispensable(fleet, fleet, []int{corruptNode}), "node 6 is running")
 			fleet.Nodes[0].State, fleet.Nodes[0].Alerts = client.NodeCurrent, nil
-			require.ErrorContains(t, checkDispensable(fleet, []int{corruptNode}), "node 6 is running")
+			require.ErrorContains(t, checkDispensable(fleet, fleet, []int{corruptNode}), "node 6 is running")
 		})
 	}
 }
