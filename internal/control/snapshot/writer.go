@@ -49,9 +49,12 @@ func (c *Copy) listChunks() (chunks []*chunkstore.Chunk) {
 // RestoreFiles reads the chunks and the pointer file from the device, and durably writes those that are missing or damaged. Nothing else may use chunks meanwhile.
 func (c *Copy) RestoreFiles(chunks *chunkstore.Store) error {
 	for _, chunk := range c.listChunks() {
-		_ = chunks.VerifyChunk(chunk.GetRef()) // After any error, writeFiles writes the chunk.
+		_ = chunks.VerifyChunk(chunk.GetRef()) // After any error, WriteChunks writes the chunk.
 	}
 	listing, err := chunks.ListFiles()
+	if err == nil {
+		err = chunks.WriteChunks(c.listChunks())
+	}
 	if err == nil {
 		err = (&writer{chunks: chunks}).writeFiles(c.listTrees(), c.signed, listing)
 	}

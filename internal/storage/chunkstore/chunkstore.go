@@ -6,14 +6,18 @@
 package chunkstore
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
@@ -100,25 +104,57 @@ func (s *Store) ReadRange(ref Ref, offset, maxSize uint64) ([]byte, error) {
 	return data, nil
 }
 
-// WriteChunk writes a chunk unless it is known to be intact. Its name is durable after Sync or WritePointer.
-func (s *Store) WriteChunk(chunk *Chunk) error {
+// encodeIfMissing returns the content of a chunk, unless it is known to be intact.
+func (s *Store) encodeIfMissing(chunk *Chunk) (data []byte, isMissing bool, err error) {
 	known := chunk.ref.Load()
 	if known != nil && s.intact[known.Hash] {
-		return nil
+		return nil, false, nil
 	}
-	data := chunk.Encode()
+	data = chunk.Encode()
 	ref := chunk.GetRef()
 	switch {
 	case s.intact[ref.Hash]:
-		return nil
+		return nil, false, nil
 	case known != nil && ComputeRef(data) != ref:
-		return fmt.Errorf("chunk %s has changed in memory", ref.GetFileName())
+		return nil, false, fmt.Errorf("chunk %s has changed in memory", ref.GetFileName())
 	}
-	if err := s.writeFile(ref.GetFileName(), data); err != nil {
+	return data, true, nil
+}
+
+// WriteChunk writes a chunk unless it is known to be intact. Its name is durable after Sync or WritePointer.
+func (s *Store) WriteChunk(chunk *Chunk) error {
+	data, isMissing, err := s.encodeIfMissing(chunk)
+	if !isMissing {
 		return err
 	}
-	s.intact[ref.Hash] = true
+	if err := s.writeFile(chunk.GetRef().GetFileName(), data); err != nil {
+		return err
+	}
+	s.intact[chunk.GetRef().Hash] = true
 	return nil
+}
+
+// WriteChunks is WriteChunk for many chunks, which it syncs concurrently.
+func (s *Store) WriteChunks(chunks []*Chunk) error {
+	writes, ctx := errgroup.WithContext(context.Background())
+	writes.SetLimit(vfs.MaxConcurrentSyncCount)
+	started := map[[32]byte]bool{}
+	for _, chunk := range chunks {
+		data, isMissing, err := s.encodeIfMissing(chunk)
+		if err != nil || ctx.Err() != nil {
+			return errors.Join(err, writes.Wait())
+		}
+		// Two chunks can have one content, and so one temporary file.
+		if ref := chunk.GetRef(); isMissing && !started[ref.Hash] {
+			started[ref.Hash] = true
+			writes.Go(func() error { return s.writeFile(ref.GetFileName(), data) })
+		}
+	}
+	err := writes.Wait()
+	if err == nil {
+		maps.Copy(s.intact, started)
+	}
+	return err
 }
 
 // WriteTree durably writes the chunks of tree that are not known to be intact.

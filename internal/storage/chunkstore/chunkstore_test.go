@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -158,4 +159,31 @@ func TestDamagedPointerIsRefused(t *testing.T) {
 		_, err := store.ReadPointer(pointerName)
 		require.ErrorIs(t, err, chunkstore.ErrDamaged)
 	}
+}
+
+// pairingFS creates a file only beside another creation.
+type pairingFS struct {
+	vfs.FS
+	pairs chan struct{}
+}
+
+func (p pairingFS) CreateFile(path string) (vfs.File, error) {
+	select {
+	case p.pairs <- struct{}{}:
+	case <-p.pairs:
+	}
+	return p.FS.CreateFile(path)
+}
+
+// In sequence, the first write would deadlock the bubble.
+func TestChunksAreWrittenConcurrentlyAndEachOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, chunks := createDisk(t), buildTree("abab").Children
+		require.NoError(t, disk.MakeDirectory(directory))
+		require.NoError(t, chunkstore.New(pairingFS{disk, make(chan struct{})}, directory).WriteChunks(chunks))
+		require.Equal(t, 2, disk.GetOperationCount(memfs.Create))
+		for _, chunk := range chunks {
+			require.NoError(t, chunkstore.New(disk, directory).VerifyChunk(chunk.GetRef()))
+		}
+	})
 }

@@ -81,7 +81,7 @@ func (f *Files) writeParts(loss Loss, checkKeystore func() error) error {
 		}
 	}
 	var errs []error
-	// The shares are safe from here on. The peers have the chunks and the log too.
+	// The shares are safe from here on, which suffices while another member has the log.
 	if loss.Keystore != nil {
 		errs = append(errs, f.writeKeystore(keystorePartName))
 	}

@@ -183,13 +183,13 @@ func CopyOpenFile(fileSystem FS, path string, source File) error {
 	return errors.Join(err, fileSystem.Remove(path+TemporarySuffix))
 }
 
-// maxConcurrentSyncCount files are synced at once, so that they share the commits of the file system's journal.
-const maxConcurrentSyncCount = 64
+// MaxConcurrentSyncCount files are synced at once, so that they share the commits of the file system's journal.
+const MaxConcurrentSyncCount = 64
 
 // ReplaceFiles is ReplaceFile for files of one directory, by name. None is durable before it returns.
 func ReplaceFiles(fileSystem FS, directory string, files map[string][]byte) error {
 	var writes errgroup.Group
-	writes.SetLimit(maxConcurrentSyncCount)
+	writes.SetLimit(MaxConcurrentSyncCount)
 	for name, data := range files {
 		writes.Go(func() error { return writeAndRename(fileSystem, filepath.Join(directory, name), writeBytes(data)) })
 	}
