@@ -7,4 +7,4 @@ Its first heartbeat admitted all 7 seats, with evidence that was 12 ms old. It s
 
 **Likely cause.** A member with an empty log takes its start for that of the group, and counts every seat as present. This is read from the heartbeats, and was not confirmed in the code.
 
-**Open,** with no fix tried and no scripted test yet. To try: a member with an empty log admits no peer once a heartbeat has shown a later index.
+**Open,** with no fix tried. `TestMemberThatIsRestoredToItsInstallationAdmitsNoExpiredOne` shows the catch-up with a limit of 6 s, and not without the restore. A first form, with `expirySettings` and a restore 2 s instead of 0.5 s after the others had started, did not show it. To try: a member with an empty log admits no peer once a heartbeat has shown a later index.
