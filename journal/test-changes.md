@@ -28,6 +28,10 @@ After the first five, 3,000 simulator seeds and 2 runs of the independent check 
 | 43b823a | A deletion may be cancelled until one tick and 5 s after `delete_at`. | The docs changed and not the product. The error keeps a key for longer, and an early deletion is still a violation. |
 | fb7409a | With fewer than 16 cores or the race detector, the tests on real processes omit ECDSA, except one that retries. | A limit of capacity, but wider than needed. With ECDSA and one cluster at a time, 4 cores passed 30 of 30 tests, and 2 cores the 28 that finished in 9 minutes. Two clusters on 2 cores refused requests in 1 of 2 runs. 92ba3ec adds `-ecdsa`. |
 | 055b9b0 | The simulator's convergence also requires that the log counts no seat as behind. | **The test had a race, but the promise was narrowed too.** The new condition is stricter, with the same timeout, workload and seeds, and no tick in flight can then expire a seat. It also hides the only symptom of an [expiry after an unreported return](#expiry-after-an-unreported-return): the checker has no rule against an early expiry, and the simulated operator readmits every seat. Closed in d99dfe5: the product is fixed, the added condition is gone, and the checker has a rule for each direction. |
+| eeaa9848 | `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` has one CPU and 600 requests/s instead of 2 and 1,200. | **The workload changed after failures,** against the rule, and their cause is an open bug: a flood of dials delays new connections. Not restored, because the former load fails on a slow host. `TestEveryRequestSucceedsAgainAfterAPauseUnderHTTP1Load` is strict, but tests only the listener. |
+| a797d595 | A certificate that must never sign is postdated by 50 minutes instead of 1 s. | **The product became weaker there,** to fix the early end of honest certificates. A known issue with an expected failure. The other assertions are stricter. |
+| 47cdf446 | An import's batch may cause 63 calls for 64 keys in both groups, instead of 7 for 16 keys in one. | The former bound no longer measured the batch, but the new one is loose: 9 calls are usual. It catches a call per key, and not a batch that is split into several. |
+| b66941ca | `TestClientDiscardsARefusedTopologyWithMoreGroups` polls for a minute, where the expected failure required the first fetch. | A poll ends shortly after its first answer, so a slow host can need a second. The first sufficed in 4 of 4 runs. The test is stricter about calls during the change. |
 
 ## As strict
 
@@ -986,7 +990,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change a test: hold the lookups of a rate-limited import" | `TestImportRunsNoMoreLookupsThanItsRateLimit` holds the lookups for 2 s from the first, instead of a minute. | A client that keeps its limit waited for the whole minute. The assertion is the same, and fails on 3b50f466 within 0.2 s. A second model checked it. |
 | "Change a test: follow an import's referral" | The expected failure `TestImportCallPassesToAnotherGroupAsOneBatch` has 64 keys instead of 16, follows the home's referral, and counts the calls of both groups: fewer than keys, instead of at most 7 in one group. | The slot's group now asks the home, so the former assertion held for a referral alone, which still made 257 calls. A slow host can split a batch; 9 calls are usual. A second model read the change. |
 | "Replace two expected failures whose setups no longer occur" | `TestLookupsInAStoppedGroupRefuseNoOtherLookup` is replaced by `TestLookupInAnotherGroupDoesNotWaitInTheHome`. `TestSignedCreationSucceedsBesideAStoppedGroup` lets the agent generate the request ID, and repeats each creation. | The first modelled a wait in the home, which the new one forbids. The second follows the TypeScript SDK. A second model checked both, and found that the commit had also overwritten `TestCreationKeepsItsHomeAfterAnUnknownOutcome` by mistake. A later commit restores it unchanged. |
-| "Bound a client's sign-ups, changes and lists" | `TestClientsOfAnOverloadedGroupGetTimelyAnswers` calls the generalized queue. | Only names and the signature changed. Nobody else checked it. |
+| "Bound a client's sign-ups, changes and lists" | `TestClientsOfAnOverloadedGroupGetTimelyAnswers` calls the generalized queue. | Only names and the signature changed. A second model checked it. |
 | "List as limits only what has no fix" | `TestIdleGroupSignsALargeBurstAtTheStartOfAPartition`, `TestLabelOfAKeyInAnotherGroupIsFoundWithoutItsHomeGroup` and `TestSlowFifthMemberKeepsAShortRefreshInterval` use `ExpectFailure` instead of `ExpectLimit`. `TestImportGivesNoKeyASecondLabel` names its row's present title. | Each has a fix to try. No assertion changed. |
 | "Abort old unread responses within their share for another credential's first" | The body of `TestOldUnreadResponsesAreAbortedForAnotherCredential` is a helper, which a new test shares. | Its cases and assertions are the same. |
 | "Let the peers verify an accepted sole copy by its own roster" | The expected failure `TestLostGroupFollowsAnAcceptedCopyWithoutRosterLinks` is a plain test, and requires 7 voting members and a later rejoin. | Fixed, and stricter. |
@@ -994,8 +998,8 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change a test: halve the paused node's CPUs and its HTTP/1.1 load" | One CPU and 600 requests/s instead of 2 and 1,200, **after failures** on 3 cores. | The same load per CPU, timing and assertions. A [new test](ci-on-slow-hosts.md#the-pause-under-http11-load) catches the bug that both forms miss. |
 | "Change tests: skip those that select their source of VOLEs if the environment selects another" | With `DILMUN_TEST_VOLES` they ran the default source, and reported a pass. | CI runs the same tests: it sets that variable for none of them. |
 | "Change a check: renew the certificates that replace-ca has omitted" | The independent check runs `fleet renew` while the manifest has a former certificate, and requires a new one for every node within 60 s. | It ignored the warning of `replace-ca` beside a stopped group, and counted the correct refusal of `retire-ca` as a violation. It cannot tell a wrong omission from a right one. A second model read it. |
-| "Look for a group's new addresses within the call" | The expected failure `TestFirstCallReachesAGroupWhoseAddressesHaveAllChanged` is a plain test with 6 cases, and a timeout of 30 s. | Fixed. The former code polled only after the timeout, whatever its length. |
-| "Change tests: follow the client's larger limits" | `TestClientRefusesTheExcessOfAFloodOfAnyRequest` and `TestSurplusLookupsAreRefusedBeforeTheirTimeout` send 300 more than the new limit of 3,072. `TestImportBeyondTheClientsLimitIsRefusedAtOnce` first fills the new queue of bulk calls, and keeps its assertions. `TestClientsOfAnOverloadedGroupGetTimelyAnswers` follows a signature. | The former limits [refused bursts](bug-client-refuses-bursts.md). Nobody else has checked it. |
+| "Look for a group's new addresses within the call" | The expected failure `TestFirstCallReachesAGroupWhoseAddressesHaveAllChanged` is a plain test with 6 cases, 5 of them with a timeout of 30 s. | Fixed. The former code polled only after the timeout, whatever its length. |
+| "Change tests: follow the client's larger limits" | `TestClientRefusesTheExcessOfAFloodOfAnyRequest` and `TestSurplusLookupsAreRefusedBeforeTheirTimeout` send 300 more than the new limit of 3,072. `TestImportBeyondTheClientsLimitIsRefusedAtOnce` first fills the new queue of bulk calls, and keeps its assertions. `TestClientsOfAnOverloadedGroupGetTimelyAnswers` follows a signature. | The former limits [refused bursts](bug-client-refuses-bursts.md). A second model checked it. |
 | "Change a test: count evidence of a presence only once it has reached the receiver", "… let a catch-up after the limit end no expiry of the member itself", "… date a late heartbeat by its sending" | [Three errors](simulator.md#corrected-checks) of the check of false expiries. | More lenient in these cases, in which the check contradicted the rule of admission. The 3 planted bugs of P4's expiry are still caught. A second model checked them, and its two conditions are met. |
 | "Change a test: recover without a silenced member that has a later log" | After `fleet recover` has refused to give up that log, the simulated operator no longer reaches its machine. | The same assertions and deadline. A second model noted that any refusal had that effect; now only this one has. |
 | "Change a test: let a peer's evidence end the silence of a link" | A link without a dated heartbeat excuses an expiry only if no peer has passed on evidence either. | Stricter than 865c5bb7. What that commit, 1d2b3571 and efef3b63 still exempt is evidence that the receiver cannot have. |
@@ -1005,3 +1009,26 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change a test: require 3 refreshes in a minute beside lossy members again" | The bound from before 9bbf4e71. | **Restored.** In 12 runs a minute had 9 to 14 refreshes. |
 | "Change a test: sign while a client takes every spare ticket" | `TestSpareTicketsLeaveTheStockToSessions` also requires undelayed sessions directly after all 4 signers have reached their limit. | Stricter on sessions. "No spare ticket without the helpers" is not restored, because the product [issues them on purpose](region-target.md#causes). |
 | "Change a planted bug: …" (two commits) | `settle-at-rejoin` is back in the search of seeds, and `keep-ot-setup` has a scripted theft. | [Both are caught at once](simulator.md#corrected-checks). The scenario of the first and the seeds with a thief remain. |
+
+## Review of the commits since 3b50f466
+
+A model that wrote none of them, except its three restorations, read each diff. The rows above name many by their subjects. eeaa9848, a797d595, 47cdf446 and b66941ca are [weaker, and open](#weaker-and-open).
+
+| commit | change | verdict |
+| --- | --- | --- |
+| e9bb0d7f | It deletes `TestConnectionThatHasWaitedTooLongIsDroppedOnlyByABusyListener`, `TestManyConnectionsThatHaveWaitedTooLongMakeAListenerBusy` and `TestBusyListenerDropsOnlyATLSHandshakeWithAnAlert`. | The drop is gone, but **three assertions were lost**: an idle listener delays no handshake, it serves a late one, and a late one counts as load. 27cfed4b restores them; each failed with its own fault in the listener. |
+| 0eda1236, 69ffd2d4 | Two expected failures are replaced, and an overwritten test is restored. | The creation's test is as strict. The lookup's **lost its outcome**, that other lookups succeed. 371373d9 restores that through the SDK, and fails if a client's groups share a queue. |
+| 91aa1358, f1ce0444 | An expected failure became a plain test with a timeout of 30 s instead of the default. | **Weaker, and restored** for the original case, which needs 0.1 s. It fails if the poll starts 3 s late. The 5 added cases keep 30 s. |
+| d6c410fe, 20becf4b | The first `no_capacity` could take 4 s longer. | Weaker, and **reverted** exactly, after a fix of the product. |
+| 1b5b391b, c45b2046 | No repetition of a batch, and no longer timeout with the race detector. | Stricter. On 3 cores the first passed 5 of 5 with ECDSA, and the second 10 of 10 with the race detector, where a refusal is only inconclusive. Without it, the first [can fail on a starved host](ci-on-slow-hosts.md#further-provoked-runs). |
+| 87e327a7 | Tests that select their source of VOLEs skip with `DILMUN_TEST_VOLES`. | No loss: they repeated the default run, and CI does not set the variable. |
+| 98c538e7 | `TestSecondMoveOfTheRootKeepsBothEnrollments` is deleted. | Replaced: the second enrollment is refused. If it is forced, `TestMoveOfTheRootDropsAnotherEnrollmentOnlyOnRequest` requires that a group is dropped only on request. |
+| fbf53a6b, 3ec7d940, 91d1f7b5 | The simulator's check of false expiries exempts more. | More lenient, and rightly: it demanded evidence that the receiver could not have, or an admission after the limit. The check of late admissions is unchanged. Read, not run. |
+| 1d3014c0, c12bf136 | The simulated operator recovers without a silenced later log, and convergence ignores `member_readmitted`. | Each was too wide. 6594c494 limits the first to its refusal, and 800407ae checks each such alert. |
+| e7bc888d, 6594c494, 1a658333, 24232ae4, 9f8fb46a, 509ae9a2, 32f933eb, d7d60811 | More checks, cases or faults. | Stricter. |
+| b25c438d | `keep-ot-setup` has a scenario instead of a search of seeds. | The same violation is required. Nothing shows any more that the seeds find this bug. |
+| aa7af12b, 92996225, 6378dd68, 2ea19d8c, 7f87e44a, 046ff69a, 7ed43db7, f093788d, 2cb15bd6, 5d669e48, 5f21ef89, 471cd975, 15a85fbc, 9c5bb343, 9bdb44b6, f53ae72d | Expected failures became plain tests, some in another file. | Each keeps its steps and its assertion, or asserts more. |
+| 51938c18, 1a01e4bc, e4c5ca11, 0567b16d, 862b2b06, da5711a6, 89efc878, eb41e81d | A setup follows a new note, limit or record of the product, or is corrected. | The same assertions. A flood still exceeds its limit by the same count. |
+| 019dd72f, 58d3daee, 2543314c, 13c1c1c5, d054af26, 6dc6b2e2, 395fb957 | Code moves into a helper that a new test shares. | The same inputs, bounds and assertions. `FuzzReceive` shares a group only with `-fuzz`. |
+| e0b95ec3, 7dc26752, 82d890e6 | New signatures. | No assertion changed. |
+| 195c773b, b601e7a5, 0e5fe4d8, e4db882f, 43665ac2, c985c3fd, d2601f91 | Titles, `ExpectFailure` for `ExpectLimit`, indentation, imports, a file's name and comments. | No assertion changed. |
