@@ -11,3 +11,6 @@
 **Cost.** Such a command must be repeated.
 
 **Test.** `TestSilentMembersPermitNoCheckpoint` failed before. The whole sequence was not tried on real processes.
+
+**Unproven members.** A second model read that fix. A member without a proven log answers and reports no snapshot, so it counted as one of an earlier release, and 3 of them let the checkpoint move.
+They now count as silent. `TestUnprovenMembersPermitNoCheckpoint` failed before. Release 51e2c67 reports no proof either, so 4 members of the group must run a later one.

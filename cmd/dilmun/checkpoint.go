@@ -60,7 +60,7 @@ func (s *operatorSession) waitForSignedSnapshots(ctx context.Context, rosters []
 }
 
 // findLaggingSnapshots returns the nodes that report a signed snapshot from before the roster to which their group's
-// checkpoint moves. The error names each group in which fewer than 4 members report a later one, if it has such a node or fewer than 4 answer.
+// checkpoint moves. The error names each group in which fewer than 4 members report a later one, if it has such a node or fewer than 4 proven ones answer.
 // One member alone may have that roster, and a checkpoint at it would halt the log once that member lost its disk.
 func findLaggingSnapshots(t *topology.Topology, rosters []roster.Roster, receipts []client.TopologyReceipt) (laggingNodes []int, err error) {
 	for group, next := range rosters {
@@ -69,7 +69,7 @@ func findLaggingSnapshots(t *topology.Topology, rosters []roster.Roster, receipt
 		for node := group * seat.Count; node < min((group+1)*seat.Count, len(receipts)); node++ {
 			switch version := receipts[node].SignedRosterVersion; {
 			case next.Version <= t.Groups[group].Checkpoint.Version:
-			case receipts[node].Err != nil:
+			case receipts[node].Err != nil || version == nil && !receipts[node].IsProven:
 				silent = append(silent, node)
 			case version == nil: // An earlier release reports none.
 			case *version >= next.Version:
@@ -79,8 +79,12 @@ func findLaggingSnapshots(t *topology.Topology, rosters []roster.Roster, receipt
 			}
 		}
 		if laggingNodes = append(laggingNodes, lagging...); (len(lagging) > 0 || seat.Count-len(silent) < seat.Threshold) && signedCount < seat.Threshold {
+			suspects := lagging
+			if seat.Count-len(silent) < seat.Threshold {
+				suspects = append(suspects, silent...)
+			}
 			err = errors.Join(err, fmt.Errorf("%d members of group %d have a snapshot that roster version %d has signed, expected %d; check nodes %v with `dilmun status`, and repeat the command",
-				signedCount, group, next.Version, seat.Threshold, append(lagging, silent...)))
+				signedCount, group, next.Version, seat.Threshold, suspects))
 		}
 	}
 	return laggingNodes, err

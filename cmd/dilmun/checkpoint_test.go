@@ -74,3 +74,17 @@ func TestSilentMembersPermitNoCheckpoint(t *testing.T) {
 	_, err = findLaggingSnapshots(oneGroup, []roster.Roster{{}}, receipts)
 	require.NoError(t, err, "the group keeps its checkpoint")
 }
+
+// A member without a log answers, and like one of an earlier release reports no snapshot.
+func TestUnprovenMembersPermitNoCheckpoint(t *testing.T) {
+	receipts := make([]client.TopologyReceipt, seat.Count)
+	receipts[0].SignedRosterVersion = new(uint64(5))
+	oneGroup := &topology.Topology{Groups: make([]topology.Group, 1)}
+	_, err := findLaggingSnapshots(oneGroup, []roster.Roster{{Version: 5}}, receipts)
+	require.ErrorContains(t, err, "check nodes [1 2 3 4 5 6]")
+	for node := 1; node < seat.Threshold; node++ {
+		receipts[node].IsProven = true
+	}
+	_, err = findLaggingSnapshots(oneGroup, []roster.Roster{{Version: 5}}, receipts)
+	require.NoError(t, err)
+}
