@@ -75,7 +75,7 @@ func (h *handler) resolveLabel(ctx context.Context, name string, candidates []cl
 		return "", err
 	}
 	var readings []alias
-	if prefix, label, _ := strings.Cut(name, "/"); label != "" {
+	if prefix, label, hasPrefix := strings.Cut(name, "/"); hasPrefix {
 		if scheme, err := client.ParseScheme(prefix); err == nil {
 			readings = append(readings, alias{scheme, label})
 		}

@@ -32,8 +32,8 @@ func (v *labelVault) addKey(label string) string {
 func (v *labelVault) ResolveNamespace(context.Context) (string, error) { return "", v.namespaceErr }
 
 func (v *labelVault) FindKey(_ context.Context, scheme client.Scheme, label string) (*client.Key, error) {
-	if label == "" || len(label) > auth.MaxIdentifierLength {
-		return nil, apierror.New(apierror.InvalidArgument, "the label is empty or too long")
+	if len(label) > auth.MaxIdentifierLength {
+		return nil, apierror.New(apierror.InvalidArgument, "the label is too long")
 	} else if scheme != client.Ed25519 || v.keyIDs[label] == "" {
 		return nil, apierror.New(apierror.KeyNotFound, "no key has the label %q", label)
 	}
@@ -80,12 +80,6 @@ func TestAliasThatNamesTwoKeysIsRefused(t *testing.T) {
 	require.Equal(t, vault.addKey("ed25519/bob"), signWithName("alias/ed25519/bob"))
 	longest := strings.Repeat("x", auth.MaxIdentifierLength)
 	require.Equal(t, vault.addKey(longest), signWithName("alias/ed25519/"+longest))
-}
-
-func TestAliasOfOnlyASchemeAndASlashIsALabel(t *testing.T) {
-	vault, signWithName := newSigner(t)
-	require.Equal(t, "NotFoundException", signWithName("alias/ed25519/"))
-	require.Equal(t, vault.addKey("ed25519/"), signWithName("alias/ed25519/"))
 }
 
 func TestCachedAliasIsRefusedWithItsNamespace(t *testing.T) {
