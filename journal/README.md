@@ -155,6 +155,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 
 ## Model reviews
 
+- [Tests at the limits](limits.md)
 - [Bugs that only the journal had](journal-only-bugs.md)
 - [Review of the control plane](control-plane-review.md)
 - [Second review of the control plane](control-plane-review-2.md)

@@ -10,7 +10,7 @@ A model found three ways by reading. One is fixed.
 
 **The remedy was defective.** A later model's review found that `declare-lost` refused any running node, and a corrupt member runs. It now accepts one that 4 current members
 outside the order blame (`TestRunningNodeIsDeclaredLostOnlyIfFourCurrentMembersBlameIt`, on statuses and not on processes). In the simulator, all 4 honest members name a false conflict within 30 s.
-Higher terms raise no alert before `refresh_overdue`, so until then the member must be stopped or replaced.
+A model tester then had a healthy leader accepted after an outage, so `refresh_overdue` counts only if no refresh advances for 4 s. Higher terms raise no alert before `refresh_overdue`, so until then the member must be stopped or replaced.
 
 **Cost.** A member that loses one shard twice within 10 s registers the second repair later.
 

@@ -14,5 +14,5 @@ A later model tester found two more.
 
 | fault | cause and fix | test, which failed before |
 | --- | --- | --- |
-| KMS refused `alias/ed25519/`, which is a valid label. | It also looked up the empty label of that scheme. An empty rest is now no such reading. | `TestAliasOfOnlyASchemeAndASlashIsALabel` |
+| KMS refuses `alias/ed25519/`, which is a valid label. | Intended: it also reads as an empty label, which every path refuses. A change that resolved it was reverted. | `TestEveryOptionHasOneMeaningOnEveryPath` |
 | TypeScript threw a plain `Error` for a child of an imported key of depth 255. | Only the library checked the depth. The SDK now does, as in Go. | "a path below depth 255 is an invalid argument" |

@@ -151,5 +151,5 @@ The numbered rows were on record at that release: every one about lost data, wro
 | | A member that has discarded its files gives no proof until it restarts. | limit, by reading | [open-leads.md](open-leads.md) |
 | | Without file descriptors, the status calls nodes unreachable. | fixed | `TestStatusWithoutAFileDescriptorCallsNoNodeUnreachable` |
 | | TypeScript throws a plain `Error` below depth 255. | fixed | `derivation.test.ts` |
-| | KMS refuses `alias/ed25519/`. | fixed | `TestAliasOfOnlyASchemeAndASlashIsALabel` |
+| | KMS refuses `alias/ed25519/`. | limit: it also reads as an empty label | `TestEveryOptionHasOneMeaningOnEveryPath` |
 | | The independent check counts a right refusal of `retire-ca` as a violation. | fixed in the check; no run has omitted a node since | [test-changes.md](test-changes.md) |

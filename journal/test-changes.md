@@ -1032,3 +1032,4 @@ A model that wrote none of them, except its three restorations, read each diff. 
 | 019dd72f, 58d3daee, 2543314c, 13c1c1c5, d054af26, 6dc6b2e2, 395fb957 | Code moves into a helper that a new test shares. | The same inputs, bounds and assertions. `FuzzReceive` shares a group only with `-fuzz`. |
 | e0b95ec3, 7dc26752, 82d890e6 | New signatures. | No assertion changed. |
 | 195c773b, b601e7a5, 0e5fe4d8, e4db882f, 43665ac2, c985c3fd, d2601f91 | Titles, `ExpectFailure` for `ExpectLimit`, indentation, imports, a file's name and comments. | No assertion changed. |
+| 7e176fcc, 14b60b1a, 378d03b2 | The first reverts d7d60811 with its test. The others follow a signature, and add assertions. | An older test requires the reverted behaviour. No second model has checked these. |
