@@ -1025,11 +1025,11 @@ A model that wrote none of them, except its three restorations, read each diff. 
 | 98c538e7 | `TestSecondMoveOfTheRootKeepsBothEnrollments` is deleted. | Replaced: the second enrollment is refused. If it is forced, `TestMoveOfTheRootDropsAnotherEnrollmentOnlyOnRequest` requires that a group is dropped only on request. |
 | fbf53a6b, 3ec7d940, 91d1f7b5 | The simulator's check of false expiries exempts more. | More lenient, and rightly: it demanded evidence that the receiver could not have, or an admission after the limit. The check of late admissions is unchanged. Read, not run. |
 | 1d3014c0, c12bf136 | The simulated operator recovers without a silenced later log, and convergence ignores `member_readmitted`. | Each was too wide. 6594c494 limits the first to its refusal, and 800407ae checks each such alert. |
-| e7bc888d, 6594c494, 1a658333, 24232ae4, 9f8fb46a, 509ae9a2, 32f933eb, d7d60811 | More checks, cases or faults. | Stricter. |
+| e7bc888d, 6594c494, 1a658333, 24232ae4, 9f8fb46a, 509ae9a2, 32f933eb | More checks, cases or faults. | Stricter. |
 | b25c438d | `keep-ot-setup` has a scenario instead of a search of seeds. | The same violation is required. Nothing shows any more that the seeds find this bug. |
 | aa7af12b, 92996225, 6378dd68, 2ea19d8c, 7f87e44a, 046ff69a, 7ed43db7, f093788d, 2cb15bd6, 5d669e48, 5f21ef89, 471cd975, 15a85fbc, 9c5bb343, 9bdb44b6, f53ae72d | Expected failures became plain tests, some in another file. | Each keeps its steps and its assertion, or asserts more. |
 | 51938c18, 1a01e4bc, e4c5ca11, 0567b16d, 862b2b06, da5711a6, 89efc878, eb41e81d | A setup follows a new note, limit or record of the product, or is corrected. | The same assertions. A flood still exceeds its limit by the same count. |
 | 019dd72f, 58d3daee, 2543314c, 13c1c1c5, d054af26, 6dc6b2e2, 395fb957 | Code moves into a helper that a new test shares. | The same inputs, bounds and assertions. `FuzzReceive` shares a group only with `-fuzz`. |
 | e0b95ec3, 7dc26752, 82d890e6 | New signatures. | No assertion changed. |
 | 195c773b, b601e7a5, 0e5fe4d8, e4db882f, 43665ac2, c985c3fd, d2601f91 | Titles, `ExpectFailure` for `ExpectLimit`, indentation, imports, a file's name and comments. | No assertion changed. |
-| 7e176fcc, 14b60b1a, 378d03b2 | The first reverts d7d60811 with its test. The others follow a signature, and add assertions. | An older test requires the reverted behaviour. No second model has checked these. |
+| 7e176fcc, 14b60b1a, 378d03b2 | The first reverts d7d60811 with its test. The others follow a signature, and add assertions. | An older test requires the restored behaviour, so `alias/SCHEME/` is refused as before. A second model checked all three. |
