@@ -28,7 +28,6 @@ After the first five, 3,000 simulator seeds and 2 runs of the independent check 
 | 43b823a | A deletion may be cancelled until one tick and 5 s after `delete_at`. | The docs changed and not the product. The error keeps a key for longer, and an early deletion is still a violation. |
 | fb7409a | With fewer than 16 cores or the race detector, the tests on real processes omit ECDSA, except one that retries. | A limit of capacity, but wider than needed. With ECDSA and one cluster at a time, 4 cores passed 30 of 30 tests, and 2 cores the 28 that finished in 9 minutes. Two clusters on 2 cores refused requests in 1 of 2 runs. 92ba3ec adds `-ecdsa`. |
 | 055b9b0 | The simulator's convergence also requires that the log counts no seat as behind. | **The test had a race, but the promise was narrowed too.** The new condition is stricter, with the same timeout, workload and seeds, and no tick in flight can then expire a seat. It also hides the only symptom of an [expiry after an unreported return](#expiry-after-an-unreported-return): the checker has no rule against an early expiry, and the simulated operator readmits every seat. Closed in d99dfe5: the product is fixed, the added condition is gone, and the checker has a rule for each direction. |
-| eeaa9848 | `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` has one CPU and 600 requests/s instead of 2 and 1,200. | **The workload changed after failures,** against the rule, and their cause is an open bug: a flood of dials delays new connections. Not restored, because the former load fails on a slow host. `TestEveryRequestSucceedsAgainAfterAPauseUnderHTTP1Load` is strict, but tests only the listener. |
 | a797d595 | A certificate that must never sign is postdated by 50 minutes instead of 1 s. | **The product became weaker there,** to fix the early end of honest certificates. A known issue with an expected failure. The other assertions are stricter. |
 | 47cdf446 | An import's batch may cause 63 calls for 64 keys in both groups, instead of 7 for 16 keys in one. | The former bound no longer measured the batch, but the new one is loose: 9 calls are usual. It catches a call per key, and not a batch that is split into several. |
 | b66941ca | `TestClientDiscardsARefusedTopologyWithMoreGroups` polls for a minute, where the expected failure required the first fetch. | A poll ends shortly after its first answer, so a slow host can need a second. The first sufficed in 4 of 4 runs. The test is stricter about calls during the change. |
@@ -995,7 +994,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Abort old unread responses within their share for another credential's first" | The body of `TestOldUnreadResponsesAreAbortedForAnotherCredential` is a helper, which a new test shares. | Its cases and assertions are the same. |
 | "Let the peers verify an accepted sole copy by its own roster" | The expected failure `TestLostGroupFollowsAnAcceptedCopyWithoutRosterLinks` is a plain test, and requires 7 voting members and a later rejoin. | Fixed, and stricter. |
 | "Change a test: the largest batch must succeed without a repetition", "Change a test: use the default timeout with the race detector too" | The repetition of a refused batch, and a timeout of 8 s, are gone. | Stricter. |
-| "Change a test: halve the paused node's CPUs and its HTTP/1.1 load" | One CPU and 600 requests/s instead of 2 and 1,200, **after failures** on 3 cores. | The same load per CPU, timing and assertions. A [new test](ci-on-slow-hosts.md#the-pause-under-http11-load) catches the bug that both forms miss. |
+| "Change a test: halve the paused node's CPUs and its HTTP/1.1 load" | One CPU and 600 requests/s instead of 2 and 1,200, **after failures** on 3 cores. | **Reverted,** because no workload may change after failures. The test can still fail on a slow host. A [new test](ci-on-slow-hosts.md#the-pause-under-http11-load) catches the bug that both forms miss. |
 | "Change tests: skip those that select their source of VOLEs if the environment selects another" | With `DILMUN_TEST_VOLES` they ran the default source, and reported a pass. | CI runs the same tests: it sets that variable for none of them. |
 | "Change a check: renew the certificates that replace-ca has omitted" | The independent check runs `fleet renew` while the manifest has a former certificate, and requires a new one for every node within 60 s. | It ignored the warning of `replace-ca` beside a stopped group, and counted the correct refusal of `retire-ca` as a violation. It cannot tell a wrong omission from a right one. A second model read it. |
 | "Look for a group's new addresses within the call" | The expected failure `TestFirstCallReachesAGroupWhoseAddressesHaveAllChanged` is a plain test with 6 cases, 5 of them with a timeout of 30 s. | Fixed. The former code polled only after the timeout, whatever its length. |
@@ -1012,7 +1011,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 
 ## Review of the commits since 3b50f466
 
-A model that wrote none of them, except its three restorations, read each diff. The rows above name many by their subjects. eeaa9848, a797d595, 47cdf446 and b66941ca are [weaker, and open](#weaker-and-open).
+A model that wrote none of them, except its three restorations, read each diff. The rows above name many by their subjects. a797d595, 47cdf446 and b66941ca are [weaker, and open](#weaker-and-open). eeaa9848 was too, and is reverted.
 
 | commit | change | verdict |
 | --- | --- | --- |

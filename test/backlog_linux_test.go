@@ -18,19 +18,19 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
-// A timeout closes an HTTP/1.1 connection, so after a pause each request needs a handshake. Package connlimit tests
-// more of them than the budget allows. The node has one CPU, so that it, its peers and the load fit on 4 cores.
+// A timeout closes an HTTP/1.1 connection, so after a pause each request needs a handshake, and more arrive than the node's
+// share of the CPUs allows. Served oldest first, each handshake ends when its client leaves, and no connection is ever reused.
 func TestNodeSignsAgainAfterAPauseUnderHTTP1Load(t *testing.T) {
-	const requestInterval, pauseTime, recoveryTime, checkedTime = time.Second / 600, 3 * time.Second, 2 * time.Second, 2 * time.Second
+	const requestInterval, pauseTime, recoveryTime, checkedTime = time.Second / 1200, 3 * time.Second, 2 * time.Second, 2 * time.Second
 	if testenv.HasRaceDetector() {
-		t.Skip("with the race detector, one CPU cannot even refuse this load")
+		t.Skip("with the race detector, 2 CPUs cannot even refuse this load")
 	}
 	c := startExclusiveCluster(t)
 	created, err := c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{})
 	require.NoError(t, err)
 	c.applyFault(history.ActionKill, 0)
 	start := exec.CommandContext(c.ctx, executable, "cluster", "start-node", "--dir", filepath.Dir(c.GetProfilePath()), "0")
-	start.Env = append(os.Environ(), "GOMAXPROCS=1")
+	start.Env = append(os.Environ(), "GOMAXPROCS=2")
 	require.NoError(t, start.Run())
 	c.waitForState(client.NodeCurrent, 0)
 	profile, err := client.LoadProfile(c.GetProfilePath())
