@@ -1011,7 +1011,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 
 ## Review of the commits since 3b50f466
 
-A model that wrote none of them, except its three restorations, read each diff. The rows above name many by their subjects. a797d595, 47cdf446 and b66941ca are [weaker, and open](#weaker-and-open). eeaa9848 was too, and is reverted.
+A model that wrote none of them, except its three restorations, read each diff. The rows above name many by their subjects. a797d595, 47cdf446 and b66941ca are [weaker, and open](#weaker-and-open). eeaa9848 was too, and e7f3e2c3 reverts it.
 
 | commit | change | verdict |
 | --- | --- | --- |
