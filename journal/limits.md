@@ -85,3 +85,68 @@ Two members missed 42 epochs, and returned beside about 1,100 sign-ups per secon
 
 A member applies its epochs only after it has reached the end of the log, which took 4.5 minutes in the second run. So 2.5 million wallets would probably miss the limit under such a load; that was not run.
 No signature of the probe was refused, and the returned members then signed with only 2 others. When the spare keys ran out, over 1,024 rejections made fresh creations fail with `request_expired` and the advice to check the clocks.
+
+## The fixes, tested again
+
+Question: do the fixes of finds 2 and 3 hold at the sizes that showed them, and do 40 concurrent bulk creations on many groups all succeed without leaving a key unclaimed?
+Each repeated case needs 8 idle cores, and the bulk creations need one machine per group or so.
+
+Another model ran these, on 0db9d359 unless a figure names 1a36cb3c. The machines had 8 cores and one ext4 disk each, and differed in speed, so the times are rough.
+
+### The rescue copy at 4,096 shards
+
+One machine ran a group with shards of 16 keys and about 8,200 chunks, at 100 signatures per second. The directories were renamed and then removed, and the copies were polled every 50 ms.
+After a restart, a listing had to contain 8,178 known keys, and half of them signed.
+
+**On 0db9d359 the shares were early, but the logs were not.** They followed the chunks, which were synced in sequence. A keystore alone waited for the verification of all chunks.
+1a36cb3c has the fixes 378d03b2 and 9ea939f1.
+
+| seconds until the copy has | 0db9d359 | 1a36cb3c |
+| --- | --- | --- |
+| the keystore, if only that is removed on 4 members | 1.3-3.5; once over 3 on all 4 | 0.2-0.5 (9 runs) |
+| the same, when they share 8,000 IOPS | 4.7 | 0.3 |
+| the shares, if the data is removed too, on 4 or 7 | 1.0-5.8 | 1.4-7.0 |
+| the logs in that case | 11-17, on 4 | 4-13 |
+| shares; logs, when 4 share 8,000 IOPS | 9-10; 34-44 | 8; 28 |
+| shares; logs, when 7 do | 14; over 45 | 15; over 45 |
+
+| removal and stop | 0db9d359 | 1a36cb3c |
+| --- | --- | --- |
+| 4 keystores; kill after 3 s | every key lost in 1 of 6 runs | signs (2 of 2) |
+| 4 keystores; kill after 10 s, or the unit's stop of 45 s at 8,000 IOPS | signs (3 of 3) | not run |
+| keystores and data of 4; kill after 3 s | signs after `fleet recover` (1 run; 2 others, with 3 keystores, did not end) | **no keystore in any copy, so every key is lost** (1 run) |
+| the same; kill after 10 s | halts until `fleet recover` (5 of 5) | signs (2 of 2), once with a single rescued log |
+| keystores and data of 7; kill after 10 s | every key lost (2 of 2) | signs (2 of 2) |
+| the same; the unit's stop at 8,000 IOPS | every key lost | **every key lost** (1 run) |
+
+With 7 members, those copies had every share, but neither a log nor a signed snapshot, so `fleet recover` refused with any flags. No backup existed.
+In 3 of the 5 halts, the other 3 members had been down during the last changes. In 2 of these, the recovery lost an acknowledged key and let a disabled key sign; the third asked for `--from-snapshots`.
+With the kill after the logs, all 3 runs signed without an order. A restart from complete copies took 42 to 63 s, and 77 s at 8,000 IOPS.
+
+So **the stated 3 s hold at this size only for a keystore alone.** Under a limit on IOPS the number of files decides, which concurrent syncs do not reduce. One archive would.
+
+### The tick after an outage
+
+Two groups with 1.2 million pending deletions were each paused 3 times for 45 s, and observed for 2 minutes after each pause (once for 1).
+The cycle of find 3 did not occur: each pause gave exactly one step above 1 s per member, and the deadline moved once.
+That step still took over 3 s, with 2 or 3 new terms. Changes and sign-ups waited for up to 7.9 s, and no request of the probe was refused.
+
+### Concurrent bulk creations
+
+40 groups ran on 28 machines, and 40 clients on 5 others. Each client ran `key create` once per scheme, and the groups' key counts were compared with the printed keys after each round.
+
+| round | request IDs | keys | failed of 120 | seconds | unclaimed |
+| --- | --- | --- | --- | --- | --- |
+| healthy | yes | 3 million | 0 | 39 | 0 |
+| healthy | no | 9 million | 0 | 69 | 0 |
+| 8 clients per core | no | 1.44 million | 0 | 56 | 0 |
+| one machine killed for 12 s, and two paused for 8 s | no | 4.8 million | 0 | 44 | 0 |
+| 10 nodes on 2 cores | no | 3 million | 0 | 126 | 0 |
+| the same, with two machines cut off for 12 s, and one paused for 8 s | yes | 3 million | **14** | 294 | 0 after a repetition |
+
+In the last round some machines were saturated, and each saw about 20 to 80 changes of a leader. The failures, mostly `unavailable` or `no_quorum`, came up to 274 s after the start, although the faults had ended at 58 s.
+Most named two groups. It was not run without the faults, so their part is unknown. With all cores, the repetition took 19 s and began with the same keys in the same order.
+
+### Exhausted spare keys
+
+With one member down, 150 and 1,500 sign-ups per second got `no_capacity` 34,056 times, and never `request_expired`. Creations succeeded within 4 s of its return. The earlier case had members that were catching up, and was not repeated; nor were the queued cancellations.
