@@ -81,3 +81,10 @@ The scripts on collapses at the limits were not part of that run.
 | `kms_alias_cache_ignores_namespace.py` | It requires the default namespace to follow the credential, which was the bug. | It expects the key of `staging`, or a denial, from both `FindKey` and KMS. It passes with its control. |
 
 `old_backup_with_root_flag_undoes_revocation.py` passes only because signing has no quorum after that refusal. A copy with the same repetition passes too.
+
+### The collapses at the limits
+
+These 11 scripts ran 3 times each against 9ea939f1, on 2 to 8 cores that other tests shared: **31 runs pass, none shows its bug, and 2 have a harness error.**
+
+Both errors are of `waiting_node_refuses_changes.py`, before its first request. It requires the 3 upgraded nodes to be `current`, and they stay `catching_up` if they stopped a few entries behind the others.
+82e9f125 had that error in 1 of 6 runs, and showed the bug in the other 5. A model tester completed the upgrade from that state twice.
