@@ -77,6 +77,9 @@ func (s *operatorSession) checkFormerLosses(ctx context.Context, orders []topolo
 			nodes = append(nodes, order.GetNode())
 		}
 	}
+	if len(nodes) == 0 {
+		return nil
+	}
 	lostNodes, unknownNodes := s.fetchFormerLosses(ctx, nodes, formerStartTimeout)
 	if len(lostNodes) > 0 {
 		return fmt.Errorf("the former machine of node %d is declared lost, which this withdrawal would undo; repeat `dilmun node replace --withdraw`", lostNodes[0])

@@ -177,6 +177,10 @@ func (c *Conn) Close() error {
 
 // evict closes c, unless it has authenticated or is closed.
 func (c *Conn) evict() {
+	// A waiting handshake ends, and closes the socket, as soon as c has left its queue.
+	if c.isWaiting.Load() {
+		c.sendBusyAlert()
+	}
 	limiter := c.listener.limiter
 	limiter.mutex.Lock()
 	isQueued := c.queue != nil
@@ -186,9 +190,6 @@ func (c *Conn) evict() {
 	}
 	limiter.mutex.Unlock()
 	if isQueued {
-		if c.isWaiting.Load() {
-			c.sendBusyAlert()
-		}
 		c.socket.Close()
 	}
 }
