@@ -43,3 +43,8 @@ The wrong guess was that the budget shows a busy process. Seven on one core neve
 
 **Still open:** with 600 at once a few clients hear from no member, probably because their connections are still in the kernel's backlog. The runs before the change had no `no_quorum` up to 400 either,
 so on real processes only the gain in successes is established. `TestNewClientHearsOfTheNodeBehindAFloodOfDials` is expected to fail.
+
+## An eviction could lose its alert
+
+`TestWaitingHandshakeEndsWithAnAlertAtItsEviction` failed in CI with the race detector, and then in 30 of 3,000 runs. The eviction woke the waiting handshake, which closed the socket before the alert was sent.
+The alert now comes first, and 3,000 runs passed.
